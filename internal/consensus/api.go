@@ -100,6 +100,7 @@ type Config struct {
 	Seeds []peer.Address
 	// CatchUp, if set, runs after a learner has received the state and before it is promoted. It may
 	// call ReadBarrier, must not wait for Status.HasQuorum, and is called again after an error.
+	// For an added voter it must succeed twice: see MemberStatus.LacksInitialCopy.
 	CatchUp func(ctx context.Context) error
 	// RetainedLogBytes is how much of the log compaction keeps in memory, 32 MiB by default.
 	RetainedLogBytes int

@@ -98,3 +98,30 @@ func TestLearnerIsPromotedOnlyAfterCatchUpSucceeds(t *testing.T) {
 	close(release)
 	c.requireEqualLedgers()
 }
+
+func TestAddedVoterRepeatsCatchUpOnceItsPeersCountIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b")
+	c.formCluster("a")
+	lacksInitialCopy := func() bool { return c.getNode("a").GetStatus().Members[1].LacksInitialCopy }
+	var callCount atomic.Int32
+	release := make(chan struct{}, 2)
+	c.replicas["b"].config.CatchUp = func(ctx context.Context) error {
+		callCount.Add(1)
+		select {
+		case <-release:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	require.NoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
+	c.startReplicas("b")
+	c.waitUntil("the first CatchUp runs", func() bool { return callCount.Load() == 1 })
+	require.True(t, lacksInitialCopy())
+
+	release <- struct{}{}
+	c.waitUntil("the second CatchUp runs, and a counts b", func() bool { return callCount.Load() == 2 && !lacksInitialCopy() })
+	require.True(t, c.getNode("a").GetStatus().Members[1].IsLearner)
+	release <- struct{}{}
+	c.waitUntilReady("a", "b")
+}

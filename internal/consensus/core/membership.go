@@ -21,6 +21,9 @@ const (
 	// catchUpApplying waits until the learner has applied what was committed when it began.
 	catchUpApplying
 	catchUpCopying
+	// catchUpAnnouncing waits until every reachable peer knows of a new voter's initial copy. The second copy then
+	// includes all that was stored without counting this replica.
+	catchUpAnnouncing
 	catchUpFinished
 )
 
@@ -40,6 +43,9 @@ type membershipState struct {
 	catchUp    catchUpPhase
 	// catchUpIndex is the leader's applied index when catchUpApplying began.
 	catchUpIndex uint64
+	// hasInitialCopy is true once this process, as a new voter, has finished its first copy, at initialCopyAt.
+	hasInitialCopy bool
+	initialCopyAt  time.Duration
 	// isPromoted is true once the replica is active and would still know that after a crash.
 	isPromoted bool
 	// isContested is true once a member of a replaced cluster has contested a pending recovery.
@@ -354,6 +360,9 @@ func (c *Core) advanceCatchUp() {
 	if c.isJoining() || c.isActive() || !c.isFollowingMajority() {
 		return
 	}
+	if state.catchUp == catchUpAnnouncing && !slices.ContainsFunc(c.peers, c.isUnawareOfInitialCopy) {
+		state.catchUp = catchUpIdle
+	}
 	if ping := c.getRecentPing(c.leaderID, recentContactTimeout); state.catchUp == catchUpIdle && ping != nil {
 		state.catchUp, state.catchUpIndex = catchUpApplying, ping.AppliedIndex
 	}
@@ -364,6 +373,18 @@ func (c *Core) advanceCatchUp() {
 
 // FinishCatchUp reports that the copy that Output.ShouldCatchUp asked for is complete.
 func (c *Core) FinishCatchUp() {
-	c.membership.catchUp = catchUpFinished
+	state := &c.membership
+	state.catchUp = catchUpFinished
+	if isNewVoter(findMemberByID(c.knownTable, c.id)) && !state.hasInitialCopy {
+		state.catchUp, state.hasInitialCopy, state.initialCopyAt = catchUpAnnouncing, true, c.now
+	}
 	c.schedulePings()
+}
+
+func isNewVoter(member *wire.MemberRecord) bool { return member.GetIsNew() && !member.GetIsReader() }
+
+// isUnawareOfInitialCopy reports whether peer is reachable and has echoed no ping that was sent after initialCopyAt.
+func (c *Core) isUnawareOfInitialCopy(peer *peerState) bool {
+	return c.isReachable(peer, quorumTimeout) &&
+		(peer.ping.GetEchoIncarnation() != c.incarnation || time.Duration(peer.ping.GetEchoSentAt()) <= c.membership.initialCopyAt)
 }

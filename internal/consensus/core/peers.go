@@ -172,6 +172,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		IsJoining:           c.isJoining(),
 		IsUncheckedCopy:     c.disk.isUncheckedCopy(),
 		IsPromotable:        c.membership.catchUp == catchUpFinished,
+		HasInitialCopy:      c.membership.hasInitialCopy,
 	}
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
 		ping.Contacts = c.listContacts()

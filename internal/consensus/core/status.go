@@ -43,6 +43,9 @@ type MemberStatus struct {
 	Member
 	// IsLearner is true until the member has joined and caught up. A learner does not vote.
 	IsLearner bool
+	// LacksInitialCopy is true for an added voter until its first CatchUp has succeeded. Data outside the state machine
+	// need not count it toward a majority until then, because CatchUp runs again before its promotion.
+	LacksInitialCopy bool
 	// IsReachable is true if messages recently passed in both directions, and for the replica itself.
 	IsReachable bool
 	// Lag is the number of committed entries that the member had not applied at its last report.
@@ -126,11 +129,13 @@ func (c *Core) GetStatus() Status {
 	}
 	for i, record := range c.knownTable.GetMembers() {
 		member := MemberStatus{Member: describeMember(record), IsLearner: !record.IsActive, IsReachable: true}
-		appliedIndex := c.log.applied.index
+		appliedIndex, hasInitialCopy := c.log.applied.index, c.membership.hasInitialCopy
 		if peer := c.getPeer(record.Name); peer != nil {
 			member.IsReachable = c.haltReason == nil && c.isReachable(peer, quorumTimeout)
 			member.RoundTrip, appliedIndex = peer.roundTrip, peer.ping.GetAppliedIndex()
+			hasInitialCopy = peer.ping.GetHasInitialCopy()
 		}
+		member.LacksInitialCopy = isNewVoter(record) && !hasInitialCopy
 		member.Lag = c.writer.commit - min(appliedIndex, c.writer.commit)
 		status.Members[i] = member
 	}

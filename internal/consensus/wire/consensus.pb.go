@@ -1535,8 +1535,10 @@ type Ping struct {
 	Contacts []*Contact `protobuf:"bytes,25,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// True while the sender's log may be old and takes no part in Raft.
 	IsUncheckedCopy bool `protobuf:"varint,26,opt,name=is_unchecked_copy,json=isUncheckedCopy,proto3" json:"is_unchecked_copy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True once the sender, a new voter, has finished the first of its two copies.
+	HasInitialCopy bool `protobuf:"varint,27,opt,name=has_initial_copy,json=hasInitialCopy,proto3" json:"has_initial_copy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -1747,6 +1749,13 @@ func (x *Ping) GetContacts() []*Contact {
 func (x *Ping) GetIsUncheckedCopy() bool {
 	if x != nil {
 		return x.IsUncheckedCopy
+	}
+	return false
+}
+
+func (x *Ping) GetHasInitialCopy() bool {
+	if x != nil {
+		return x.HasInitialCopy
 	}
 	return false
 }
@@ -2152,7 +2161,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aContact\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
-	"\bduration\x18\x03 \x01(\x03R\bduration\"\xd3\a\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\"\xfd\a\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -2188,7 +2197,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
 	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\x12*\n" +
-	"\x11is_unchecked_copy\x18\x1a \x01(\bR\x0fisUncheckedCopy\"\x8b\a\n" +
+	"\x11is_unchecked_copy\x18\x1a \x01(\bR\x0fisUncheckedCopy\x12(\n" +
+	"\x10has_initial_copy\x18\x1b \x01(\bR\x0ehasInitialCopy\"\x8b\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

@@ -58,6 +58,7 @@ type testReplica struct {
 	inbound             *netem.Link
 	address             string
 	isCutOff, isLearner atomic.Bool
+	lacksInitialCopy    atomic.Bool
 	// beforePropose, if set, runs once before this replica's next command.
 	beforePropose atomic.Pointer[func()]
 }
@@ -201,7 +202,9 @@ func (r *testReplica) GetStatus() consensus.Status {
 		if !isReachable {
 			member.Address = "" // Dialing fails at once.
 		}
-		status.Members = append(status.Members, consensus.MemberStatus{Member: member, IsReachable: isReachable, IsLearner: replica.isLearner.Load()})
+		status.Members = append(status.Members, consensus.MemberStatus{
+			Member: member, IsReachable: isReachable, IsLearner: replica.isLearner.Load(), LacksInitialCopy: replica.lacksInitialCopy.Load(),
+		})
 	}
 	return status
 }

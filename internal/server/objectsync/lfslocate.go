@@ -44,6 +44,8 @@ type findLFSRequest struct {
 type findLFSReply struct {
 	StoreID string  `json:"store_id"`
 	Sizes   []int64 `json:"sizes"`
+	// VoterStoreIDs maps a voter's name to the store id that it last reported to the sender.
+	VoterStoreIDs map[string]string `json:"voter_store_ids,omitempty"`
 }
 
 func (s *Service) handleFindLFS(ctx context.Context, _ string, request findLFSRequest) (findLFSReply, error) {
@@ -57,7 +59,7 @@ func (s *Service) handleFindLFS(ctx context.Context, _ string, request findLFSRe
 		}
 	}
 	sizes, err := s.statLocalLFS(ctx, request.Repository, request.Objects)
-	return findLFSReply{StoreID: storeID, Sizes: sizes}, err
+	return findLFSReply{StoreID: storeID, Sizes: sizes, VoterStoreIDs: s.listVoterStoreIDs()}, err
 }
 
 // statLocalLFS returns the size of each object in the local store, or
@@ -133,7 +135,7 @@ func (s *Service) findLFSAt(ctx context.Context, address peer.Address, request f
 	if len(found.Sizes) != len(request.Objects) {
 		return found, fmt.Errorf("replica %s returned %d sizes for %d objects", address.Name, len(found.Sizes), len(request.Objects))
 	}
-	s.recordStoreID(address.Name, found.StoreID)
+	s.recordStoreIDs(address.Name, found)
 	return found, nil
 }
 

@@ -54,7 +54,7 @@ func (s *Service) sendPutRequest(address peer.Address, request *http.Request) (f
 	if err := errors.Join(err, json.Unmarshal(data, &found)); err != nil {
 		return found, fmt.Errorf("replica %s: %w", address.Name, err)
 	}
-	s.recordStoreID(address.Name, found.StoreID)
+	s.recordStoreIDs(address.Name, found)
 	return found, nil
 }
 
@@ -81,7 +81,8 @@ func (s *Service) handlePutLFS(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	_ = json.NewEncoder(writer).Encode(findLFSReply{StoreID: storeID}) // The sender notices a lost reply.
+	stored := findLFSReply{StoreID: storeID, VoterStoreIDs: s.listVoterStoreIDs()}
+	_ = json.NewEncoder(writer).Encode(stored) // The sender notices a lost reply.
 }
 
 // forwardIdleTimeout is the longest pause in the body of a forwarded upload.

@@ -43,6 +43,12 @@ func (c cluster) selectVoters(isCounted func(consensus.MemberStatus) bool) clust
 // each LFS object that has too few copies without this replica. The remaining
 // LFS objects follow in the background.
 func (s *Service) CatchUp(ctx context.Context) error {
+	if !s.getCluster().voters[s.config.Name] {
+		// Without LFS objects to copy, nothing else would test the store of an added member.
+		if _, err := s.config.LFS.GetID(ctx); err != nil {
+			return err
+		}
+	}
 	return s.rejoinCluster(ctx, majorityGoal{isCounted: isAnyMember})
 }
 

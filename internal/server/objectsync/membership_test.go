@@ -98,3 +98,31 @@ func TestTipThatOnlyASilentMemberMayHaveMakesTheListStale(t *testing.T) {
 	cluster.b.isCutOff.Store(false)
 	waitUntil(t, "c serves the tip", func() bool { return cluster.c.getServedTip(mainRef) == tip })
 }
+
+func TestAddedVoterCountsOnlyAfterItsInitialCopy(t *testing.T) {
+	cluster := startTestCluster(t, "xxy")
+	cluster.c.isLearner.Store(true)
+	cluster.c.lacksInitialCopy.Store(true)
+	cluster.c.store.isDown.Store(true)
+	object := generateObject(1000)
+	require.NoError(t, cluster.a.upload(object))
+	cluster.a.recordObjects(object)
+
+	cluster.c.lacksInitialCopy.Store(false)
+	require.ErrorIs(t, cluster.a.upload(generateObject(1000)), ErrUnavailable)
+	cluster.c.store.isDown.Store(false)
+	require.NoError(t, cluster.c.CatchUp(t.Context()))
+	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
+}
+
+func TestReplicaLearnsTheStoreOfAnUnreachableVoterFromAPeer(t *testing.T) {
+	for storeNames, expectedErr := range map[string]error{"xxx": nil, "xxy": ErrUnavailable} {
+		t.Run(storeNames, func(t *testing.T) {
+			cluster := startTestCluster(t, storeNames)
+			cluster.c.isCutOff.Store(true)
+			cluster.a.updateNotes(func(next *notes) { delete(next.StoreIDs, "c") })
+			cluster.a.relayedStoreIDs.Clear()
+			require.ErrorIs(t, cluster.a.upload(generateObject(1000)), expectedErr)
+		})
+	}
+}

@@ -79,8 +79,8 @@ type cluster struct {
 	// peers are the members other than this replica.
 	peers []peer.Address
 	// voters are the members whose copies count toward a majority. A learner
-	// counts while it is reachable, so that adding a member that has not started
-	// yet does not raise the majority.
+	// counts while it is reachable, and an added one only after its initial copy,
+	// so that a member that has not started or cannot catch up does not raise the majority.
 	voters map[string]bool
 }
 
@@ -97,7 +97,7 @@ func (s *Service) getCluster() cluster {
 		if member.Name != s.config.Name {
 			current.peers = append(current.peers, peer.Address{Name: member.Name, HostPort: member.Address})
 		}
-		if member.Role == consensus.RoleVoter && (!member.IsLearner || member.IsReachable) {
+		if member.Role == consensus.RoleVoter && (!member.IsLearner || member.IsReachable && !member.LacksInitialCopy) {
 			current.voters[member.Name] = true
 		}
 	}

@@ -107,12 +107,13 @@ type Service struct {
 	// collectionGate is held by PostponeCollections, and passed by each collection of a repository.
 	collectionGate *semaphore.Weighted
 
-	damageFilter  *damageFilter // config.LFS
-	runningScrubs sync.Map      // objectKey -> struct{}
-	storeIDs      storeIDTable
-	confirmations memcache.Cache[objectKey, confirmation]
-	recentUploads recentUploads
-	leases        memcache.Cache[objectKey, time.Time]
+	damageFilter    *damageFilter // config.LFS
+	runningScrubs   sync.Map      // objectKey -> struct{}
+	storeIDs        storeIDTable
+	relayedStoreIDs sync.Map // replica name -> its last findLFSReply.VoterStoreIDs
+	confirmations   memcache.Cache[objectKey, confirmation]
+	recentUploads   recentUploads
+	leases          memcache.Cache[objectKey, time.Time]
 	// deltaBases has the base of each recent edit, for peers that fetch it later.
 	deltaBases       memcache.Cache[objectKey, blobstore.ID]
 	transfers        sync.Map // objectKey -> chan struct{}, closed when the transfer ends

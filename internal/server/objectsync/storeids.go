@@ -42,6 +42,39 @@ func (s *Service) recordStoreID(replica, storeID string) {
 	}
 }
 
+// recordStoreIDs records the ids in a reply of replica.
+func (s *Service) recordStoreIDs(replica string, found findLFSReply) {
+	s.recordStoreID(replica, found.StoreID)
+	s.relayedStoreIDs.Store(replica, found.VoterStoreIDs)
+}
+
+// listVoterStoreIDs returns the ids that the voters themselves have reported to this replica.
+func (s *Service) listVoterStoreIDs() map[string]string {
+	storeIDs := map[string]string{}
+	for name := range s.getCluster().voters {
+		if storeID := s.storeIDs.get(name); storeID != "" {
+			storeIDs[name] = storeID
+		}
+	}
+	return storeIDs
+}
+
+// findStoreID returns the id that voter last reported to this replica, or else to its peers if they agree, or else "".
+func (s *Service) findStoreID(current cluster, voter string) string {
+	storeID := s.storeIDs.get(voter)
+	if storeID != "" {
+		return storeID
+	}
+	for _, address := range current.peers {
+		value, _ := s.relayedStoreIDs.Load(address.Name)
+		relayed, _ := value.(map[string]string)
+		if storeID = cmp.Or(storeID, relayed[voter]); relayed[voter] != "" && relayed[voter] != storeID {
+			return ""
+		}
+	}
+	return storeID
+}
+
 // refreshStoreIDs asks every member, and relies on each reply naming its store.
 func (s *Service) refreshStoreIDs(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -56,7 +89,7 @@ func (s *Service) refreshStoreIDs(ctx context.Context) error {
 func (s *Service) isDurable(current cluster, copies []lfsCopy) bool {
 	hasCopy := make(map[string]bool, len(current.voters)) // by store
 	for name := range current.voters {
-		hasCopy[cmp.Or(s.storeIDs.get(name), name)] = false
+		hasCopy[cmp.Or(s.findStoreID(current, name), name)] = false
 	}
 	voterCount, storeCount := 0, 0
 	for _, stored := range copies {
