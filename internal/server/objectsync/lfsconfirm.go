@@ -48,18 +48,26 @@ func (s *Service) isConfirmed(current cluster, repository string, gcEpoch uint64
 	}))
 }
 
-// announceRejoin tells the peers that this replica may have lost what it confirmed.
+type rejoinRequest struct {
+	// StoreID is the id of the sender's LFS store, or "" if that is unknown.
+	StoreID string `json:"store_id"`
+}
+
+// announceRejoin tells the peers that this replica may have lost what it confirmed, and which store it has now.
 // A failed call is ignored: a peer does not count a replica that it cannot reach.
 func (s *Service) announceRejoin(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stragglerTimeout)
 	defer cancel()
 	drain(broadcast(s, s.getCluster().peers, func(address peer.Address) (struct{}, error) {
-		return callPeer[struct{}](ctx, s, address, pathRejoin, struct{}{})
+		return callPeer[struct{}](ctx, s, address, pathRejoin, rejoinRequest{StoreID: s.storeIDs.get(s.config.Name)})
 	}))
 }
 
-func (s *Service) handleRejoin(context.Context, string, struct{}) (struct{}, error) {
+func (s *Service) handleRejoin(_ context.Context, sender string, request rejoinRequest) (struct{}, error) {
 	s.confirmations.InvalidateAll()
+	if request.StoreID != "" {
+		s.recordStoreID(sender, request.StoreID)
+	}
 	return struct{}{}, nil
 }
 

@@ -126,3 +126,12 @@ func TestReplicaLearnsTheStoreOfAnUnreachableVoterFromAPeer(t *testing.T) {
 		})
 	}
 }
+
+func TestRejoinReplacesTheStoreIDThatPeersRemember(t *testing.T) {
+	cluster := startTestCluster(t, "xxx")
+	cluster.a.recordStoreID("c", "an earlier store")
+	waitUntil(t, "a has the id of c's store", func() bool {
+		cluster.c.announceRejoin(t.Context())
+		return cluster.a.storeIDs.get("c") == cluster.c.storeIDs.get("c")
+	})
+}
