@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,6 +117,39 @@ func TestCorruptPackBlocksNeitherTheRestoreNorTheBackupOfOtherRepositories(t *te
 	restoreCluster(t, cluster, directory, "--keep-tokens")
 	damaged.requireIntact("c")
 	intact.requireIntact("c")
+}
+
+func TestPartialCloneUploadsALostTipOnTopOfTheIntactHistory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	w.alice.CommitFile("Large.txt", generateText(1<<20)) // The snapshot itself has the recent small packs.
+	w.alice.CommitFile("Large.txt", "short\n")
+	w.pushEdit("third draft")
+	admin, directory := newAdminShell(t, cluster, "a"), filepath.Join(t.TempDir(), "backup")
+	admin.Run("causald", "backup", directory)
+	packPattern := "git/" + w.Name + ".git/objects/pack/*.pack"
+	intactPacks := listFiles(t, directory, packPattern)
+
+	partial := w.Clone("bob", "a", "--filter=blob:none")
+	lostTip := partial.CommitFile("Other.txt", generateText(2<<20))
+	partial.RunGit("push")
+	admin.Run("causald", "backup", directory)
+	for _, path := range listFiles(t, directory, packPattern) {
+		if !slices.Contains(intactPacks, path) {
+			require.NoError(t, corruptMiddleByte(path))
+		}
+	}
+	restoreCluster(t, cluster, directory, "--keep-tokens", "--skip-lost")
+	intactRef := "refs/restored/intact/" + w.revision
+	require.Equal(t, w.revision+"\t"+intactRef, strings.TrimSpace(partial.RunGit("ls-remote", "--refs", "origin")))
+
+	partial.RunGit("push", "origin", lostTip+":refs/restored/"+lostTip)
+	runVerify(t, cluster)
+	partial.RunGit("push", "origin", ":"+intactRef)
+	complete := w.Clone("carol", "a")
+	require.Equal(t, lostTip, complete.GetRevision("HEAD"))
+	complete.RunGit("fsck")
 }
 
 func TestBackupListsALostLFSObjectAndHasEverythingElse(t *testing.T) {

@@ -208,17 +208,24 @@ func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitD
 		return err
 	}
 	defer func() { err = errors.Join(err, git.Close()) }()
-	var repositories []*gitstore.Repository
+	var sources []directorySource
 	openSource := func(name string) (source, error) {
 		repository, err := backupGit.OpenLinkedRepository(filepath.Join(j.root, gitName), name)
-		repositories = append(repositories, repository)
-		return directorySource{name, repository, backupLFS}, err
+		opened := directorySource{name, repository, backupLFS}
+		sources = append(sources, opened)
+		return opened, err
 	}
 	if err := copyObjects(ctx, store, openSource, stores{git: git, lfs: lfs}, j.summary); err != nil || len(j.summary.LostRefs) == 0 {
 		return err
 	}
-	for _, repository := range repositories {
-		paths, err := repository.ListCorruptPacks()
+	for _, opened := range sources {
+		isInRepository := func(ref LostRef) bool { return ref.Repository == opened.name }
+		if j.options.SkipsLost && slices.ContainsFunc(j.summary.LostRefs, isInRepository) {
+			if err := restoreIntactHistory(ctx, store, opened, git, j.summary); err != nil {
+				return fmt.Errorf("repository %s: %w", opened.name, err)
+			}
+		}
+		paths, err := opened.git.ListCorruptPacks()
 		if err != nil {
 			return err
 		}
