@@ -36,7 +36,15 @@ func (s *session) readBranchRecord(reader state.Reader, refName, user string) (s
 	if registration, isRegistered := s.keys.Registration(refName, user).Get(reader); isRegistered {
 		return registration, true
 	}
-	return branch, exists
+	// A registration of state format 3 or older names no user, so only a lock shows whose it is.
+	if exists {
+		for file := range s.filterLocks(api.LockFilter{Scope: branch.Scope, Owner: user}, "") {
+			if file.Lock.Branch == state.GetBranchName(refName) {
+				return branch, true
+			}
+		}
+	}
+	return state.Branch{}, false
 }
 
 // RegisterBranch sets the scope of the caller's unpushed branch, so that it can take locks.
