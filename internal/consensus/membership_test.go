@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestClusterGrowsToFiveVotersAndShrinksToOne(t *testing.T) {
@@ -124,4 +126,40 @@ func TestAddedVoterRepeatsCatchUpOnceItsPeersCountIt(t *testing.T) {
 	require.True(t, c.getNode("a").GetStatus().Members[1].IsLearner)
 	release <- struct{}{}
 	c.waitUntilReady("a", "b")
+}
+
+func TestReplicaRejoinsAfterEveryOtherMemberHasChangedItsAddress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "r")
+	for _, r := range c.replicas {
+		r.peerConfig.AddressOverrides = nil
+	}
+	c.formCluster("a")
+	require.NoError(t, c.addMember("a", c.getMember("r", consensus.RoleReader)))
+	c.startReplicas("r")
+	c.waitUntilReady("a", "r")
+	c.crashReplicas("r")
+
+	require.NoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
+	c.startReplicas("b")
+	c.waitUntilReady("a", "b")
+	removeAndStopMember := func(removedName, remainingName string) {
+		require.NoError(t, c.removeMember(remainingName, removedName))
+		c.waitUntil("the replica reports its removal", func() bool { return errors.Is(c.getNode(removedName).GetStatus().Err, consensus.ErrRemoved) })
+		c.crashReplicas(removedName)
+		c.waitUntilReady(remainingName)
+	}
+	removeAndStopMember("a", "b")
+	moved := c.replicas["a"]
+	moved.peerConfig.ListenAddress = testcluster.ReservePorts(t).GetPeerAddress(0)
+	moved.config.Directory, moved.config.WitnessPath = filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "witness")
+	moved.ledger = &ledger{}
+	require.NoError(t, c.addMember("b", c.getMember("a", consensus.RoleVoter)))
+	c.startReplicas("a")
+	c.waitUntilReady("a", "b")
+	removeAndStopMember("b", "a")
+
+	c.startReplicas("r")
+	c.waitUntilReady("a", "r")
+	c.commitCommands("r", 1)
 }

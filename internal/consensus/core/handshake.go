@@ -48,7 +48,7 @@ func (c *Core) confirmSender(peer *peerState, ping *wire.Ping) bool {
 		return false
 	}
 	*peer = peerState{
-		name: peer.name, address: peer.address, echo: peer.echo, reachableAt: distantPast,
+		name: peer.name, address: peer.address, reportedAddress: peer.reportedAddress, echo: peer.echo, reachableAt: distantPast,
 		memberID: sender.MemberId, incarnation: sender.Incarnation, confirmedAt: c.now,
 	}
 	return true

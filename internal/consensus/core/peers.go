@@ -19,6 +19,8 @@ const (
 type peerState struct {
 	name    string
 	address string
+	// reportedAddress is the address in a ping whose sender has a table that this replica lacks. It gets the next ping too.
+	reportedAddress string
 	// memberID and incarnation identify the sender of ping. memberID differs from the id in the member
 	// table while the peer asks to join.
 	memberID    uint64
@@ -142,6 +144,11 @@ func (c *Core) sendPings() {
 			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: c.buildPing(peer)}}
 			message := Message{Destination: peer.getDestination(), Envelope: envelope}
 			c.output.Messages = append(c.output.Messages, message)
+			if peer.reportedAddress != "" && peer.reportedAddress != peer.address && !c.isReachable(peer, quorumTimeout) {
+				message.Destination.Address = peer.reportedAddress
+				c.output.Messages = append(c.output.Messages, message)
+			}
+			peer.reportedAddress = ""
 		}
 	}
 }
@@ -204,6 +211,9 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 	peer.isForeign = false
 	if findMemberByName(c.knownTable, senderName) == nil && ping.Address != "" {
 		peer.address = ping.Address
+	}
+	if ping.TableIndex > c.knownTable.GetIndex() {
+		peer.reportedAddress = ping.Address // The sender may have moved, and sends its table only after a handshake.
 	}
 	isNewest := c.confirmSender(peer, ping)
 	// A removed replica is only answered, so that it learns of its removal or of its return. Its key may be

@@ -70,10 +70,11 @@ func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replace
 	}
 }
 
-// probeForSuccessor answers a ping of another cluster from a replica that this one does not ping. That may be a
-// successor whose survivor joined after the end of this replica's log. The answer has no Sender, so any other cluster drops it.
+// probeForSuccessor answers a ping of another cluster from an address that this one does not ping. That may be a
+// successor whose survivor joined or moved after the end of this replica's log. The answer has no Sender, so any other cluster drops it.
 func (c *Core) probeForSuccessor(senderName string, ping *wire.Ping) {
-	if c.getPeer(senderName) != nil || ping.Address == "" || isRemoved(c.knownTable, senderName) {
+	peer := c.getPeer(senderName)
+	if peer != nil && peer.address == ping.Address || ping.Address == "" || isRemoved(c.knownTable, senderName) {
 		return
 	}
 	stranger := &peerState{name: senderName, address: ping.Address}
