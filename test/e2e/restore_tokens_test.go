@@ -37,7 +37,7 @@ func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
 	admin.Environment = append(admin.Environment, "CAUSAL_TOKEN="+strings.TrimSpace(token))
 	require.Contains(t, admin.Run("causald", "user", "token", "list", "bob"), "suspended")
 	admin.Run("causald", revoke...)
-	admin.RunExpectingFailure(`"newcomer" does not exist`, "causald", "user", "resume", "newcomer", "bob", "alice")
+	admin.RunExpectingFailure(`"newcomer" does not exist`, "causald", "user", "resume", "newcomer", "bob", "\ufeffalice\r")
 
 	alice.RunGit("lfs", "lock", mapPath)
 	bob.RunExpectingFailure("Authentication failed", "git", "fetch")

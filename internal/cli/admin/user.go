@@ -107,7 +107,7 @@ func newUserResumeCommand(remote *connection) *cobra.Command {
 func resumeUsers(command *cobra.Command, server *client.Client, names []string) error {
 	var unknownErrors []error
 	for _, name := range names {
-		_, err := server.ResumeTokens(command.Context(), strings.TrimSpace(name))
+		_, err := server.ResumeTokens(command.Context(), strings.TrimSpace(strings.TrimPrefix(name, "\ufeff")))
 		if api.GetCode(err) == api.CodeNotFound {
 			unknownErrors = append(unknownErrors, err)
 		} else if err != nil {
