@@ -11,4 +11,8 @@ sidecar is not taken. A sidecar that the author's history lacks moves with its a
 
 **Rejected.** Using the newest version that both histories share needs no server, but equal content does not prove that one side took it from the other.
 
-**Tests.** `TestCarryTakesTheRevertOfASidecarThatWasCarriedTheOtherWay`, `TestCarryKeepsAGUIDThatOnlyItsBranchChanged`, `TestCarryOfAMoveTakesAlongASidecarThatItsAuthorNeverHad`.
+**Found by a model tester of the fix.** An older fallback still took the other version if the branch's revert equalled an older one of the other branch, and a new GUID on that branch replaced
+the whole file. The fallback now looks only after the shared link, and a GUID that one side changed is merged like any line.
+
+**Tests.** `TestCarryKeepsARevertThatEqualsAnOlderVersionOfTheOtherBranch`, `TestCarryMergesANewGUIDWithTheBranchsOwnSetting`,
+`TestCarryTakesTheRevertOfASidecarThatWasCarriedTheOtherWay`, `TestCarryKeepsAGUIDThatOnlyItsBranchChanged`, `TestCarryOfAMoveTakesAlongASidecarThatItsAuthorNeverHad`.

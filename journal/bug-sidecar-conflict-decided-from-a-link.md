@@ -10,6 +10,8 @@ current tip, a link can be older than the merge base, and the later side need no
 
 **Fix.** `selectLaterSidecar` needs an edit link that the merge base lacks, and a commit of the later side with exactly that version. Anything else stays a conflict.
 
-**Wrong guess.** Comparing link indexes alone still used a base link when the merge base lacked the asset.
+**Wrong guesses.** Comparing link indexes alone still used a base link when the merge base lacked the asset. Requiring the exact version on the side itself made ordinary
+squashes and merged carries conflict, as a model tester of the fix found. A carry that changed the sidecar now counts too, and so does the history of up to 8 later links.
 
-**Tests.** `TestSidecarOfAnAssetWithoutEditsConflicts`, `TestRevertOfASidecarConflictsWithAnAdjacentChange`, `TestMergeConflictsAtASidecarThatACarryDidNotTake`.
+**Tests.** `TestSidecarOfAnAssetWithoutEditsConflicts`, `TestRevertOfASidecarConflictsWithAnAdjacentChange`, `TestMergeConflictsAtASidecarThatACarryDidNotTake`,
+`TestMergeTakesASidecarThatBuildsOnItsOwnThroughCarriesAndSquashes`.

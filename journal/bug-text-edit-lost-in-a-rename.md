@@ -8,4 +8,7 @@
 
 **Fix.** The plan lists the mergeable files whose edit Git moved. If it also replaces the rename's destination, the client reports a conflict at the old path. A merge that Git has already committed keeps the file there.
 
-**Test.** `TestEditOfATextFileConflictsWithItsRenameToALockablePath`.
+**Wrong guess.** `git diff-tree --find-renames` seemed to pair files as a merge does. A merge considers only the edited sources, so with two similar deletes the edit was still lost,
+as a model tester of the fix found. The edit now counts as kept only if its destination is known, has changed, and is not replaced.
+
+**Tests.** `TestEditOfATextFileConflictsWithItsRenameToALockablePath`, `TestSubmitStopsAtAnEditOfOneOfTwoSimilarDeletedSidecars`.

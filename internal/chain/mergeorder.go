@@ -23,7 +23,7 @@ type mergePlanner struct {
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
 	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
-	// commitsSinceBase is the cache of hadVersionSinceBase.
+	// commitsSinceBase is the cache of listCommitsSinceBase.
 	commitsSinceBase map[oid.ID][]oid.ID
 }
 

@@ -87,65 +87,6 @@ func (p *mergePlanner) isLandedSidecar(sidecar *mergedFile) (bool, error) {
 	return p.History.IsAncestor(atLink.commit, p.query.Ours)
 }
 
-// selectLaterSidecar decides a conflict that Git reports only because Base is older than a squash or a carry. One side
-// must have sidecar as it came with a link that Base lacks, and the other must have had that version since Base.
-func (p *mergePlanner) selectLaterSidecar(sidecar *mergedFile) (_ snapshot, isDecided bool, _ error) {
-	owner := p.findOwner(sidecar)
-	index := min(owner.ours.position.Index, owner.theirs.position.Index)
-	if owner.isConflict || index <= owner.base.position.Index || p.source.isExternal {
-		return snapshot{}, false, nil
-	}
-	atLink, err := p.readSidecarAtLink(sidecar, index)
-	if err != nil || atLink.commit.IsZero() {
-		return snapshot{}, false, err
-	}
-	later, isDecided := selectChangedSide(atLink, sidecar.ours.at, sidecar.theirs.at)
-	if !isDecided {
-		return snapshot{}, false, nil
-	}
-	hadVersion, err := p.hadVersionSinceBase(later.commit, sidecar.key, atLink)
-	return later, hadVersion, err
-}
-
-// readSidecarAtLink returns the zero snapshot for a base link, whose revision is an arbitrary tip of the trunk.
-func (p *mergePlanner) readSidecarAtLink(sidecar *mergedFile, index int) (snapshot, error) {
-	link, err := p.findOwner(sidecar).stored.getLink(index)
-	if err != nil || link.IsBase() {
-		return snapshot{}, err
-	}
-	return p.readSnapshot(link.Revision, sidecar.key)
-}
-
-// hadVersionSinceBase reports whether a commit that side has and Base lacks has the content of version at key.
-func (p *mergePlanner) hadVersionSinceBase(side oid.ID, key filekey.Key, version snapshot) (bool, error) {
-	commits, isListed := p.commitsSinceBase[side]
-	if !isListed {
-		var err error
-		commits, err = p.listCommits(side, func(commit oid.ID) (bool, error) {
-			if p.query.Base.IsZero() {
-				return false, nil
-			}
-			return p.History.IsAncestor(commit, p.query.Base)
-		})
-		if err != nil {
-			return false, err
-		}
-		p.commitsSinceBase[side] = commits
-	}
-	for index, commit := range commits {
-		at, err := p.readSnapshot(commit, key)
-		if err != nil {
-			return false, err
-		}
-		if at.hasSameContent(version) {
-			// One squash usually has the versions of many sidecars, so the next search starts with it.
-			commits[0], commits[index] = commit, commits[0]
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
 // findOwner returns the unmergeable file of the merge that file is a mergeable sidecar of, or nil.
 func (p *mergePlanner) findOwner(file *mergedFile) *mergedFile {
 	key, _ := filekey.GetSidecarOwner(file.key)

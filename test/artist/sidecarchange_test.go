@@ -237,3 +237,92 @@ func TestEditOfATextFileConflictsWithItsRenameToALockablePath(t *testing.T) {
 		})
 	}
 }
+
+func TestSubmitStopsAtAnEditOfOneOfTwoSimilarDeletedSidecars(t *testing.T) {
+	const hero = "Props/Hero.umap"
+	s, alice, bob := joinWithSettings(t)
+	alice.CommitFile(docks+".meta", formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob.RunGit("pull")
+	alice.runCausal("lock", harbor, docks)
+	alice.RunGit("rm", "--quiet", harbor, harborMeta, docks, docks+".meta")
+	alice.runCausal("submit", "-m", "Delete the maps")
+	alice.WriteFile(hero, "hero")
+	heroSettings := formatSettings(strings.Repeat("b", len(otherGUID)), 0, 1024)
+	alice.WriteFile(hero+".meta", heroSettings)
+	alice.runCausal("submit", "-m", "Add the hero")
+	bob.writeSettings(0, 32)
+
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "submit", "-m", "Shrink the harbor"), harborMeta)
+
+	s.expectPushed("main", hero+".meta", heroSettings)
+}
+
+func TestMergeTakesASidecarThatBuildsOnItsOwnThroughCarriesAndSquashes(t *testing.T) {
+	t.Parallel()
+	formatWithHeader := func(header string, maxSize int) string { return header + formatSettings(harborGUID, 0, maxSize) }
+	editHarbor := func(bob artist, header string) {
+		bob.runCausal("lock", "--sync", harbor)
+		bob.WriteFile(harborMeta, formatWithHeader(header, 256))
+		bob.edit(harbor, "harbor v3")
+	}
+	for name, row := range map[string]struct {
+		header     string
+		changeMain func(bob artist, header string)
+	}{
+		"a merged carry": {"version: 2\n", func(bob artist, header string) {
+			bob.CommitFile(harborMeta, formatWithHeader(header, 1024))
+			bob.runCausal("submit")
+			editHarbor(bob, header)
+		}},
+		"a squashed carry": {"", func(bob artist, header string) {
+			bob.RunGit("switch", "-c", "feature")
+			editHarbor(bob, header)
+			bob.RunGit("switch", "main")
+			bob.runCure(bob.runCausal("merge", "--squash", "feature"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			alice.RunGit("switch", "-c", "props")
+			alice.writeSettings(0, 512)
+			alice.edit(harbor, "harbor v2")
+			row.changeMain(bob, row.header)
+
+			alice.runCure(alice.runCausal("merge", "main"))
+
+			s.expectPushed("props", harborMeta, formatWithHeader(row.header, 256))
+		})
+	}
+}
+
+func TestCarryKeepsARevertThatEqualsAnOlderVersionOfTheOtherBranch(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	editHarbor := func(readable, maxSize int) {
+		alice.writeSettings(readable, maxSize)
+		alice.edit(harbor, fmt.Sprint("harbor with ", readable, maxSize))
+	}
+	editHarbor(0, 512)
+	editHarbor(1, 512)
+	bob.runCausal("lock", "--sync", harbor)
+	bob.runCausal("submit", "--land")
+	bob.submitSettings(0, 512)
+	editHarbor(1, 256)
+
+	require.Contains(t, bob.runCausal("lock", "--sync", harbor), "Not taken")
+
+	bob.expectFile(harborMeta, formatSettings(harborGUID, 0, 512))
+}
+
+func TestCarryMergesANewGUIDWithTheBranchsOwnSetting(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	alice.edit(harbor, "harbor v2")
+	bob.submitSettings(0, 32)
+
+	bob.edit(harbor, "harbor v3")
+
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
+}

@@ -21,6 +21,8 @@ type sidecarMerge struct {
 	owners map[filekey.Key]carry.File
 	// sources maps the destination of a carried move to the path that the carry's parent has the asset at.
 	sources map[filekey.Key]string
+	// isDestination has the destinations of all carried moves.
+	isDestination map[filekey.Key]bool
 	// baseRevisions has the BaseRevision of each sidecar in the plan.
 	baseRevisions map[filekey.Key]oid.ID
 }
@@ -29,6 +31,7 @@ func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMe
 	merge := sidecarMerge{
 		workingCopy: s.workingCopy, plan: plan, mergeBases: map[oid.ID]oid.ID{},
 		owners: map[filekey.Key]carry.File{}, sources: map[filekey.Key]string{}, baseRevisions: map[filekey.Key]oid.ID{},
+		isDestination: map[filekey.Key]bool{},
 	}
 	for _, sidecar := range plan.MergeableFiles {
 		merge.baseRevisions[filekey.FromPath(sidecar.Link.Path)] = plan.revisions[sidecar.BaseRevision]
@@ -37,6 +40,9 @@ func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMe
 		merge.owners[owner.GetKey()] = owner
 	}
 	for _, file := range plan.Files {
+		for _, destination := range file.Link.MovedTo {
+			merge.isDestination[filekey.FromPath(destination)] = true
+		}
 		if file.Link.MovedToCount == 1 && !merge.owners[filekey.FromPath(file.Link.Path)].PreviousID.IsZero() {
 			merge.sources[filekey.FromPath(file.Link.MovedTo[0])] = file.Link.Path
 		}
@@ -69,10 +75,12 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	if err != nil {
 		return false, err
 	}
-	// The sidecar of another asset, which had this path before, has nothing to merge. A GUID that only the parent has changed stays.
+	// The sidecar of another asset, which had this path before, has nothing to merge. A GUID that one side has changed is merged.
 	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
-	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID {
-		return true, nil
+	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" {
+		if baseGUID := m.workingCopy.ReadGUID(ctx, linked); baseGUID != theirGUID && (baseGUID != ourGUID || m.isDestination[ownerKey]) {
+			return true, nil
+		}
 	}
 	theirs := file.File
 	ours.Path = theirs.Path
@@ -89,6 +97,10 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		return isMerged, err
 	}
 	// An earlier carry or squash gave the parent a version of the other branch, which the merge base does not show.
+	// If the parent has had the linked version, its return to an older one is a revert.
+	if isShared && linked.ID != ancestor.ID {
+		mergeBase = m.baseRevisions[filekey.FromPath(ourPath)]
+	}
 	isSuperseded, err := m.workingCopy.HadContent(ctx, mergeBase, revision, ourPath, ours.ID)
 	if isSuperseded {
 		file.File = theirs

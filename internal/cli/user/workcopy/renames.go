@@ -21,13 +21,23 @@ func (c *Copy) findRenames(ctx context.Context, base, tip oid.ID) (map[string]st
 	return destinations, err
 }
 
-// ListLostEdits returns the edited version of each of renamedPaths, whose edit Git has applied to another
-// path of merge, if that path is among replacements.
+// ListLostEdits returns the edited version of each of renamedPaths, whose edit Git has applied
+// to another path of merge, if replacements may undo that.
 func (c *Copy) ListLostEdits(ctx context.Context, merge Merge, renamedPaths []string, replacements []File) ([]File, error) {
-	if len(replacements) == 0 {
+	if len(renamedPaths) == 0 {
 		return nil, nil
 	}
-	isReplaced := MatchFiles(listFilePaths(replacements))
+	replacedPaths, replacesDestination := listFilePaths(replacements), false
+	for index := 0; index < len(replacedPaths) && !replacesDestination; index++ {
+		var err error
+		if replacesDestination, err = c.hasReceivedEdit(merge, replacedPaths[index]); err != nil {
+			return nil, err
+		}
+	}
+	if !replacesDestination {
+		return nil, nil
+	}
+	isReplaced := MatchFiles(replacedPaths)
 	destinationsBySide := map[oid.ID]map[string]string{}
 	var lostEdits []File
 	for _, path := range renamedPaths {
@@ -44,9 +54,26 @@ func (c *Copy) ListLostEdits(ctx context.Context, merge Merge, renamedPaths []st
 				return nil, err
 			}
 		}
-		if destination := destinationsBySide[renamingSide][path]; destination != "" && isReplaced(destination) {
+		// A merge considers only the edited sources, so it can pair similar files differently than findRenames.
+		isKept := false
+		if destination := destinationsBySide[renamingSide][path]; destination != "" && !isReplaced(destination) {
+			if isKept, err = c.hasReceivedEdit(merge, destination); err != nil {
+				return nil, err
+			}
+		}
+		if !isKept {
 			lostEdits = append(lostEdits, edited)
 		}
 	}
 	return lostEdits, nil
+}
+
+// hasReceivedEdit reports whether path can be the destination of a rename to which Git has applied the other side's edit.
+func (c *Copy) hasReceivedEdit(merge Merge, path string) (bool, error) {
+	versions, err := c.LookUpVersions(path, merge.Base, merge.Ours, merge.Theirs)
+	if err != nil || !versions[0].IsAbsent() {
+		return false, err
+	}
+	result, err := c.LookUpInTree(merge.Tree, path)
+	return !result.IsAbsent() && (!slices.Contains(versions[1:], result) || slices.Contains(merge.Conflicts, path)), err
 }

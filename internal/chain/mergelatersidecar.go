@@ -1,0 +1,120 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// maxIntermediateLinks limits the links through which selectLaterSidecar traces a version. Beyond it, the conflict stays.
+const maxIntermediateLinks = 8
+
+// selectLaterSidecar decides a conflict that Git reports only because Base is older than a squash or a carry. One side
+// must have sidecar as it came with a link that Base lacks, and the other must have taken that version since Base.
+func (p *mergePlanner) selectLaterSidecar(sidecar *mergedFile) (_ snapshot, isDecided bool, _ error) {
+	owner := p.findOwner(sidecar)
+	index := min(owner.ours.position.Index, owner.theirs.position.Index)
+	if owner.isConflict || index <= owner.base.position.Index || p.source.isExternal {
+		return snapshot{}, false, nil
+	}
+	atLink, err := p.readSidecarAtLink(sidecar, index)
+	if err != nil || atLink.commit.IsZero() {
+		return snapshot{}, false, err
+	}
+	later, isDecided := selectChangedSide(atLink, sidecar.ours.at, sidecar.theirs.at)
+	if !isDecided {
+		return snapshot{}, false, nil
+	}
+	if hasTaken, err := p.hasTakenSidecar(later.commit, sidecar, atLink); err != nil || hasTaken {
+		return later, hasTaken, err
+	}
+	// A squash has only the version of a later link, whose own history took the earlier one.
+	lastIndex := owner.theirs.position.Index
+	if later.commit == sidecar.ours.at.commit {
+		lastIndex = owner.ours.position.Index
+	}
+	successors := []snapshot{atLink}
+	for next := max(index, lastIndex-maxIntermediateLinks) + 1; next <= min(lastIndex, owner.stored.record.LinkCount-1); next++ {
+		atNext, err := p.readSidecarAtLink(sidecar, next)
+		if err != nil {
+			return snapshot{}, false, err
+		}
+		isSuccessor, err := p.hasTakenSidecar(atNext.commit, sidecar, successors...)
+		if err != nil {
+			return snapshot{}, false, err
+		}
+		if isSuccessor {
+			successors = append(successors, atNext)
+		}
+	}
+	hasTaken, err := p.hasTakenSidecar(later.commit, sidecar, successors[1:]...)
+	return later, hasTaken, err
+}
+
+// readSidecarAtLink returns the zero snapshot for a base link, whose revision is an arbitrary tip of the trunk.
+func (p *mergePlanner) readSidecarAtLink(sidecar *mergedFile, index int) (snapshot, error) {
+	link, err := p.findOwner(sidecar).stored.getLink(index)
+	if err != nil || link.IsBase() {
+		return snapshot{}, err
+	}
+	return p.readSnapshot(link.Revision, sidecar.key)
+}
+
+// hasTakenSidecar reports whether a commit that tip has and Base lacks has one of versions, or is a carry
+// that merged it. versions are results of readSidecarAtLink.
+func (p *mergePlanner) hasTakenSidecar(tip oid.ID, sidecar *mergedFile, versions ...snapshot) (bool, error) {
+	if tip.IsZero() || len(versions) == 0 {
+		return false, nil
+	}
+	commits, err := p.listCommitsSinceBase(tip)
+	if err != nil {
+		return false, err
+	}
+	for index, commit := range commits {
+		at, err := p.readSnapshot(commit, sidecar.key)
+		hasTaken := slices.ContainsFunc(versions, at.hasSameContent)
+		if err == nil && !hasTaken {
+			hasTaken, err = p.isMergingCarry(at, sidecar, versions)
+		}
+		if err != nil {
+			return false, err
+		}
+		if hasTaken {
+			// One squash usually has the versions of many sidecars, so the next search starts with it.
+			commits[0], commits[index] = commit, commits[0]
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// isMergingCarry reports whether the commit of at carries the link of one of versions, without an edit, and changes
+// sidecar. A carry leaves a sidecar unchanged if it cannot merge it.
+func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions []snapshot) (bool, error) {
+	commit, err := p.History.ReadCommit(at.commit)
+	if err != nil || len(commit.Parents) != 1 {
+		return false, err
+	}
+	index := slices.IndexFunc(versions, func(version snapshot) bool { return slices.Contains(commit.CarriedRevisions, version.commit) })
+	if index < 0 {
+		return false, nil
+	}
+	owners, err := p.readSnapshots([]oid.ID{at.commit, versions[index].commit}, p.findOwner(sidecar).key)
+	if err != nil || !owners[0].hasSameContent(owners[1]) {
+		return false, err
+	}
+	previous, err := p.readSnapshot(commit.Parents[0], sidecar.key)
+	return !previous.hasSameContent(at), err
+}
+
+func (p *mergePlanner) listCommitsSinceBase(tip oid.ID) (_ []oid.ID, err error) {
+	if _, isListed := p.commitsSinceBase[tip]; !isListed {
+		p.commitsSinceBase[tip], err = p.listCommits(tip, func(commit oid.ID) (bool, error) {
+			if p.query.Base.IsZero() {
+				return false, nil
+			}
+			return p.History.IsAncestor(commit, p.query.Base)
+		})
+	}
+	return p.commitsSinceBase[tip], err
+}
