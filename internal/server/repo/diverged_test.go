@@ -133,6 +133,8 @@ func TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite(t 
 	bob.RunGit("pull", "--no-rebase", "--no-edit")
 	merge, committedTip := bob.GetRevision("HEAD"), bob.GetRevision("origin/main")
 	bob.RunGit("remote", "set-url", "origin", repository.GetURL("c"))
+	// Replica c would recognize the copy if one push brought it with its original.
+	pushProvisionally(t, bob, "HEAD^1:refs/heads/backup")
 	pushProvisionally(t, bob, "main")
 	pushProvisionally(t, bob, "--push-option=overwrite", "HEAD:deliberate")
 
@@ -209,4 +211,25 @@ func TestReplayDivergesIfOneOfficeAddsAFileToADirectoryThatTheOtherMoved(t *test
 		branches = append(branches, diverged.Branch)
 	}
 	require.ElementsMatch(t, []string{"moved-by-majority", "moved-by-minority"}, branches)
+}
+
+func TestMergeWithAnUnreplayedCopyCannotDropItsRevert(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	bob, carol := repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	carol.CommitFile("carol.txt", "carol\n")
+	pushProvisionally(t, carol, "main")
+	bob.CommitFile("debug.txt", "debug\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	bob.RunGit("revert", "--no-edit", "HEAD")
+	bob.RunGit("pull", "--no-rebase", "--no-edit")
+
+	// Only the journal of replica c has a record of the copy.
+	bob.RunExpectingFailure("brings back a change to debug.txt", "git", "push", repository.GetURL("a"), "main")
+
+	bob.RunGit("rm", "debug.txt")
+	bob.RunGit("commit", "--message", "Remove debug.txt again")
+	bob.RunGit("push", repository.GetURL("a"), "main")
 }

@@ -21,7 +21,7 @@ type commitPartition struct {
 // that the state has for refName alone come last, because they can be descendants of the copy.
 func (h *history) listCopies(refName string, commit oid.ID) []oid.ID {
 	recorded, _ := h.keys.CommitCopies(commit).Get(h.reader)
-	copies := slices.Concat(recorded, h.journaledCopies[commit])
+	copies := slices.Concat(recorded, h.journaledCopies[commit], h.unrecordedCopies[commit])
 	if revision, exists := h.keys.SubmittedCommit(refName, commit).Get(h.reader); exists {
 		copies = append(copies, revision)
 	}

@@ -1,6 +1,8 @@
 package repo
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"causal.example/causal/internal/chain"
@@ -9,6 +11,7 @@ import (
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -30,8 +33,17 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 			merges = append(merges, commit)
 		}
 	}
+	if len(merges) == 0 {
+		return nil
+	}
+	unrecordedCopies, err := objects.findUnrecordedCopies(plan.NewCommits)
+	if err != nil {
+		return err
+	}
+	objects.unrecordedCopies = unrecordedCopies
+	defer func() { objects.unrecordedCopies = nil }()
 	for _, command := range p.commands {
-		if len(merges) == 0 || command.New.IsZero() || !isBranchRef(command.Ref) {
+		if command.New.IsZero() || !isBranchRef(command.Ref) {
 			continue
 		}
 		if err := p.refuseBranchLostReverts(objects, plan, command, merges); err != nil {
@@ -39,6 +51,55 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 		}
 	}
 	return nil
+}
+
+// findUnrecordedCopies maps each of commits to the later ones with its author, committer, message and changes.
+// The state has no record of a copy that another replica has made for a provisional submit and has not replayed yet.
+func (h *history) findUnrecordedCopies(commits []oid.ID) (map[oid.ID][]oid.ID, error) {
+	commitsByHeader := map[[sha256.Size]byte][]oid.ID{}
+	for _, id := range commits {
+		commit, err := h.git.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if len(commit.Parents) == 1 {
+			header := sha256.Sum256(fmt.Appendln(nil, commit.Author.Email, commit.Author.Time.Unix(), commit.Committer.Email, commit.Message))
+			commitsByHeader[header] = append(commitsByHeader[header], id)
+		}
+	}
+	copies := map[oid.ID][]oid.ID{}
+	for _, candidates := range commitsByHeader {
+		if len(candidates) < 2 {
+			continue
+		}
+		originalByChanges := map[string]oid.ID{}
+		for _, commit := range candidates {
+			digest, err := h.hashChanges(commit)
+			if err != nil {
+				return nil, err
+			}
+			if original, exists := originalByChanges[digest]; exists {
+				copies[original] = append(copies[original], commit)
+			} else {
+				originalByChanges[digest] = commit
+			}
+		}
+	}
+	return copies, nil
+}
+
+// hashChanges returns a digest of the diff between commit and its first parent.
+func (h *history) hashChanges(commit oid.ID) (string, error) {
+	parents, err := h.git.GetParents(commit)
+	if err != nil {
+		return "", err
+	}
+	digest := sha256.New()
+	err = h.git.DiffCommits(h.ctx, parents[0], commit, func(change gitstore.Change) error {
+		_, err := fmt.Fprintf(digest, "%q %v %v\n", change.Path, change.Old, change.New)
+		return err
+	})
+	return string(digest.Sum(nil)), err
 }
 
 // refuseBranchLostReverts is refuseLostReverts for one command. merges are the new merges of plan.
