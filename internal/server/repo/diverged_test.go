@@ -233,3 +233,20 @@ func TestMergeWithAnUnreplayedCopyCannotDropItsRevert(t *testing.T) {
 	bob.RunGit("commit", "--message", "Remove debug.txt again")
 	bob.RunGit("push", repository.GetURL("a"), "main")
 }
+
+func TestKnownIssueSubmitAddsAFileToAMovedDirectory(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.Start(t, testcluster.Options{}))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
+	alice.RunGit("mv", "Source", "Code")
+	alice.RunGit("commit", "--message", "Move the sources")
+	alice.RunGit("push")
+	bob.CommitFile("Source/new.txt", "new\n")
+
+	_, err := bob.TryRun("git", "push", "origin", "HEAD:refs/for/main")
+
+	alice.RunGit("pull")
+	oldPaths := alice.RunGit("ls-files", "Source")
+	testcluster.FailIfFixed(t, oldPaths == "", err)
+	require.Equal(t, "Source/new.txt", oldPaths)
+}
