@@ -8,4 +8,9 @@
 
 **Fix.** No rename involves a path that the base and both sides have, so the plan leaves it alone. The client does not send the conflicts that it has added.
 
-**Tests.** `TestMergeKeepsTheRevertOfASidecarAfterACrissCrossMerge`, `TestRevertOfASquashedSidecarConflicts`.
+**Found by a model tester of the fix.** A revert to exactly the link's version still counted as no change. It now conflicts if both sides have had a newer version.
+
+**Open.** A revert that the same branch follows with a move of the asset is dropped, because the client's correction follows one path.
+
+**Tests.** `TestRevertOfASquashedSidecarToTheVersionOfItsLinkConflicts`, `TestKnownIssueMergeDropsTheRevertOfACarriedSidecarThatWasThenMoved`,
+`TestMergeKeepsTheRevertOfASidecarAfterACrissCrossMerge`, `TestRevertOfASquashedSidecarConflicts`.

@@ -8,4 +8,7 @@
 
 **Fix.** The plan includes those owners, and such a cherry-pick conflicts. The advised merge deletes the sidecar, and keeps the commit in the history.
 
-**Test.** `TestSubmitStopsAtAnEditOfTheSidecarOfADeletedAsset`.
+**Regression.** With the owners in the plan, a true rename in a commit of its own counted as a false one, and lost another user's edit. A model tester of the fix found that.
+A rename between equal GUIDs now keeps Git's result, and a cherry-picked delete of an edited sidecar conflicts too.
+
+**Tests.** `TestSubmitStopsAtAnEditOfTheSidecarOfADeletedAsset`, `TestEditOfASidecarFollowsAMoveThatTakesTwoCommits`.

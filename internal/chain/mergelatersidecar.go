@@ -25,6 +25,9 @@ func (p *mergePlanner) selectLaterSidecar(sidecar *mergedFile) (_ snapshot, isDe
 	if !isDecided {
 		return snapshot{}, false, nil
 	}
+	if isReverted, err := p.sharesVersionAfterLink(sidecar, atLink); err != nil || isReverted {
+		return snapshot{}, false, err
+	}
 	if hasTaken, err := p.hasTakenSidecar(later.commit, sidecar, atLink); err != nil || hasTaken {
 		return later, hasTaken, err
 	}
@@ -49,6 +52,47 @@ func (p *mergePlanner) selectLaterSidecar(sidecar *mergedFile) (_ snapshot, isDe
 	}
 	hasTaken, err := p.hasTakenSidecar(later.commit, sidecar, successors[1:]...)
 	return later, hasTaken, err
+}
+
+// sharesVersionAfterLink reports whether both sides have had a version of sidecar that is newer than atLink.
+// The side that equals atLink has then reverted it.
+func (p *mergePlanner) sharesVersionAfterLink(sidecar *mergedFile, atLink snapshot) (bool, error) {
+	sides := []snapshot{sidecar.ours.at, sidecar.theirs.at}
+	if !sides[0].hasSameContent(atLink) {
+		slices.Reverse(sides)
+	}
+	revertedVersions, err := p.listVersionsAfterLink(sides[0].commit, sidecar, atLink)
+	if err != nil || len(revertedVersions.values) == 0 {
+		return false, err
+	}
+	versions, err := p.listVersionsAfterLink(sides[1].commit, sidecar, atLink)
+	return slices.ContainsFunc(versions.values, revertedVersions.contains), err
+}
+
+// listVersionsAfterLink returns the other contents of sidecar in the commits of tip that both Base and atLink lack.
+func (p *mergePlanner) listVersionsAfterLink(tip oid.ID, sidecar *mergedFile, atLink snapshot) (orderedSet[oid.ID], error) {
+	var versions orderedSet[oid.ID]
+	commits, err := p.listCommitsSinceBase(tip)
+	if err != nil {
+		return versions, err
+	}
+	for _, commit := range commits {
+		at, err := p.readSnapshot(commit, sidecar.key)
+		if err != nil {
+			return versions, err
+		}
+		if at.hasSameContent(atLink) || at.hasSameContent(sidecar.base.at) || versions.contains(at.getContent()) {
+			continue
+		}
+		isOlder, err := p.History.IsAncestor(commit, atLink.commit)
+		if err != nil {
+			return versions, err
+		}
+		if !isOlder {
+			versions.add(at.getContent())
+		}
+	}
+	return versions, nil
 }
 
 // readSidecarAtLink returns the zero snapshot for a base link, whose revision is an arbitrary tip of the trunk.

@@ -25,9 +25,13 @@ func (p *mergePlanner) decideSidecars(group []*mergedFile) ([]*mergedFile, error
 		if err != nil {
 			return nil, err
 		}
+		hasOwnEdit, err := p.hasEditOfSameGUID(file)
+		if err != nil {
+			return nil, err
+		}
 		target, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
 		switch {
-		case file.isChosen || p.isResolved[file.key]:
+		case file.isChosen || p.isResolved[file.key] || hasOwnEdit:
 			continue
 		case isLanded:
 			target, isDecided = file.ours.at, true
@@ -64,10 +68,41 @@ func selectChangedSide(base, ours, theirs snapshot) (_ snapshot, isDecided bool)
 	return ours, theirs.hasSameContent(base) || theirs.hasSameContent(ours)
 }
 
-// isPickedSidecarEdit reports a cherry-picked commit that changes sidecar and not its owner. No branch would have that
-// edit if the plan dropped it.
+// isPickedSidecarEdit reports a cherry-picked commit that deletes sidecar, or changes it and not its owner. Only a merge
+// may drop an edit of it, because that keeps the commit, and sees a move that takes several commits.
 func (p *mergePlanner) isPickedSidecarEdit(sidecar *mergedFile) bool {
-	return p.query.Kind == KindCherryPick && !sidecar.theirs.at.isAbsent() && !p.findOwner(sidecar).isChangedByTheirs()
+	return p.query.Kind == KindCherryPick && (sidecar.theirs.at.isAbsent() || !p.findOwner(sidecar).isChangedByTheirs())
+}
+
+// hasEditOfSameGUID reports whether one side has added sidecar, and has removed an edited one with the same GUID.
+// Git's rename is then a true one, even if no commit moved the asset together with it.
+func (p *mergePlanner) hasEditOfSameGUID(sidecar *mergedFile) (bool, error) {
+	isOurs := sidecar.theirs.at.isAbsent()
+	added := sidecar.theirs.at
+	if isOurs {
+		added = sidecar.ours.at
+	}
+	isAddedOnce := sidecar.base.at.isAbsent() && sidecar.ours.at.isAbsent() != isOurs
+	if !isAddedOnce || !CanHaveGUID(sidecar.path) || (added.hasSameContent(sidecar.result.at) && !p.isGitConflict[sidecar.key]) {
+		return false, nil
+	}
+	for _, key := range p.keys.values {
+		source := p.files[key]
+		_, isDecided := selectChangedSide(source.base.at, source.ours.at, source.theirs.at)
+		isRemoved := source.ours.at.isAbsent() == isOurs && source.theirs.at.isAbsent() != isOurs
+		if isDecided || !isRemoved || !source.isMergeable || !source.result.at.isAbsent() || !CanHaveGUID(source.path) {
+			continue
+		}
+		// The plan restores the source if it keeps its asset.
+		if owner := p.findOwner(source); owner != nil && owner.isKept() {
+			continue
+		}
+		identities, err := p.readIdentities(added, source.base.at)
+		if err != nil || identities[0].guid != "" && identities[0] == identities[1] {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // isLandedSidecar reports whether a cherry-pick only repeats the version of sidecar that came with a link of its owner,

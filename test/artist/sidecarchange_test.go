@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -325,4 +327,65 @@ func TestCarryMergesANewGUIDWithTheBranchsOwnSetting(t *testing.T) {
 	bob.edit(harbor, "harbor v3")
 
 	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
+}
+
+func TestRevertOfASquashedSidecarToTheVersionOfItsLinkConflicts(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(0, 512)
+	alice.edit(harbor, "harbor v2")
+	alice.submitSettings(1, 512)
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+	bob.submitSettings(0, 512)
+
+	s.resolveSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "main"), 0, 512)
+}
+
+func TestEditOfASidecarFollowsAMoveThatTakesTwoCommits(t *testing.T) {
+	t.Parallel()
+	expectedSettings := formatSettings(harborGUID, 0, 32)
+	t.Run("the sidecar moves later", func(t *testing.T) {
+		s, alice, bob := joinWithSettings(t)
+		alice.submitMove(harbor, pier)
+		bob.submitSettings(0, 32)
+		alice.RunGit("mv", harborMeta, pier+".meta")
+
+		alice.runCausal("submit", "-m", "Move the sidecar")
+
+		s.expectPushed("main", pier+".meta", expectedSettings)
+	})
+	t.Run("both files are deleted and added again", func(t *testing.T) {
+		s, alice, bob := joinWithSettings(t)
+		bob.submitSettings(0, 32)
+		alice.runCausal("lock", harbor)
+		alice.RunGit("rm", "--quiet", harbor, harborMeta)
+		alice.RunGit("commit", "--message", "Delete the harbor")
+		alice.WriteFile(pier, "pier")
+		alice.WriteFile(pier+".meta", formatSettings(harborGUID, 0, 1024))
+
+		refusal := alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add the pier")
+
+		alice.runCure(alice.runCure(refusal))
+		s.expectPushed("main", pier+".meta", expectedSettings)
+	})
+}
+
+func TestKnownIssueMergeDropsTheRevertOfACarriedSidecarThatWasThenMoved(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(1, 1024)
+	alice.edit(harbor, "harbor v2")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.runCausal("submit", "--land")
+	alice.submitSettings(0, 1024)
+	alice.RunGit("mv", harborMeta, pier+".meta")
+	alice.submitMove(harbor, pier)
+
+	output, err := bob.TryRun("git", "causal", "merge", "props")
+
+	if err != nil {
+		require.Contains(t, output, "text files have conflicts")
+	}
+	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(pier+".meta") == formatSettings(harborGUID, 0, 1024), output)
+	bob.expectFile(pier+".meta", formatSettings(harborGUID, 1, 1024))
 }
