@@ -9,4 +9,5 @@ new table. A recovered cluster likewise sends its table only in answer to a ping
 **Fix.** While a peer is unreachable and its pings name a newer table, the next ping also goes to the address that they
 report. The table remains the only source of the address for other messages. `probeForSuccessor` now also answers a known name at an unknown address.
 
-**Test.** `TestReplicaRejoinsAfterEveryOtherMemberHasChangedItsAddress` in `internal/consensus`.
+**Tests.** `TestReplicaRejoinsAfterEveryOtherMemberHasChangedItsAddress` in `internal/consensus`, and
+`TestReadReplicaJoinsASurvivorThatWasRecoveredAtAnotherAddress` in `test/e2e`.

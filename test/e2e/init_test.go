@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"net/http"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -91,6 +92,30 @@ func TestReplicaMovesToAnotherAddress(t *testing.T) {
 	d.waitForReplicas(1, 3)
 	d.Run("causald", "repo", "create", "sequel")
 	testcluster.RequireContainsAll(t, d.Run("causald", "repo", "list", "--server", "http://"+d.ports.GetHTTPAddress(3)), "game", "sequel")
+}
+
+func TestReadReplicaJoinsASurvivorThatWasRecoveredAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	const readerConfigPath, survivorConfigPath = "cluster/tokyo/causald.toml", "seattle/causald.toml"
+	d := startDeployment(t)
+	d.Run("causald", "member", "add", "cluster", "tokyo="+d.ports.GetPeerAddress(3), "--listen", d.ports.GetHTTPAddress(3), "--read-replica")
+	d.startReplica("tokyo", readerConfigPath)
+	d.waitForReplicas(3)
+	d.replicas["tokyo"].Kill()
+	// This write gives the survivor every entry that the read replica has.
+	d.Run("causald", "repo", "create", "sequel", "--server", "http://"+d.ports.GetHTTPAddress(2))
+	require.NoError(t, d.replicas["seattle"].Stop())
+	d.replicas["london"].Kill()
+	d.replicas["montreal"].Kill()
+
+	newAddress := d.ports.GetPeerAddress(4)
+	d.WriteFile(survivorConfigPath, strings.ReplaceAll(d.ReadFile(survivorConfigPath), d.ports.GetPeerAddress(2), newAddress))
+	d.startReplica("tokyo", readerConfigPath)
+	waitForStatus(t, "http://"+d.ports.GetHTTPAddress(3)+"/readyz?quorum", http.StatusServiceUnavailable)
+	d.Run("causald", "recover", "--keep-tokens", "--config", survivorConfigPath, "seattle="+newAddress, "--lost", "london,montreal")
+	d.startReplica("seattle", survivorConfigPath)
+	d.waitForReplicas(2, 3)
+	require.Contains(t, d.Run("causald", "repo", "list", "--server", "http://"+d.ports.GetHTTPAddress(3)), "sequel")
 }
 
 func TestNewAuthorityKeepsTheDataAndLocksOutOldKeys(t *testing.T) {
