@@ -68,6 +68,24 @@ func (p *mergePlanner) isRestoredOnlyInBase(key filekey.Key) (bool, error) {
 	return file.stored.hasVoidMove(file.base.at)
 }
 
+// isRemovedAsText reports whether one side removed file while it was mergeable, and the other has made it unmergeable
+// with an edit. That link follows the absent base link, although its author never had the removal.
+func (p *mergePlanner) isRemovedAsText(file *mergedFile) (bool, error) {
+	removed, edited := file.ours, file.theirs
+	if edited.at.isAbsent() {
+		removed, edited = edited, removed
+	}
+	isMerge := (p.query.Kind == KindMerge || p.query.Kind == KindSquash) && !p.source.isExternal
+	isUnlinked := !file.base.at.isAbsent() && file.base.position.Index == OffChain && !file.base.position.IsVoid
+	isEdited := !edited.at.isAbsent() && !edited.at.hasSameContent(file.base.at) && !edited.position.IsVoid
+	isRemoved := removed.at.isAbsent() && removed.position.Index == file.stored.record.Head.BaseIndex
+	if !isMerge || !isUnlinked || !isEdited || !isRemoved {
+		return false, nil
+	}
+	isOpaque, err := p.History.IsOpaque(file.base.at.getContent())
+	return err == nil && !isOpaque, err
+}
+
 func (f *mergedFile) isAbsentInBaseAndOurs() bool {
 	return f.base.at.isAbsent() && f.ours.at.isAbsent()
 }

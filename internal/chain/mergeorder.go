@@ -236,6 +236,10 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 		}
 	}
 	file.ordered = ours
+	if isConflict, err := p.isRemovedAsText(file); err != nil || isConflict {
+		file.isConflict = isConflict
+		return err
+	}
 	switch threeway.ResolveCandidates(file.base.getVersion(), ours.getVersion(), theirs.getVersion()) {
 	case threeway.Theirs:
 		file.ordered = theirs

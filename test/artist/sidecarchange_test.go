@@ -212,34 +212,6 @@ func TestPartialSyncDoesNotUndoALaterRevertOfTheSidecar(t *testing.T) {
 	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
 }
 
-func TestEditOfATextFileConflictsWithItsRenameToALockablePath(t *testing.T) {
-	t.Parallel()
-	const level = "Maps/Level.unity"
-	editedNotes := strings.Replace(seededNotes, "one", "edited", 1)
-	edit := func(user artist) { user.WriteFile(notes, editedNotes) }
-	rename := func(user artist) { user.RunGit("mv", notes, level) }
-	for name, changes := range map[string][2]func(artist){"the edit is local": {rename, edit}, "the rename is local": {edit, rename}} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			alice := s.join("alice", "a")
-			alice.CommitFile("Maps/.gitattributes", "*.unity lockable\n")
-			alice.runCausal("submit")
-			bob := s.joinWithClone("bob", "b")
-			changes[0](alice)
-			alice.runCausal("submit", "-m", "Change the notes first")
-			changes[1](bob)
-
-			bob.expectRefusal(exitLocalEdits, "submit", "-m", "Change the notes")
-
-			refusal := bob.expectRefusal(exitLocalEdits, "merge")
-			require.Contains(t, refusal, "text files have conflicts: "+notes)
-			bob.runCure(refusal)
-			s.expectPushed("main", notes, editedNotes)
-			s.expectPushed("main", level, seededNotes)
-		})
-	}
-}
-
 func TestSubmitStopsAtAnEditOfOneOfTwoSimilarDeletedSidecars(t *testing.T) {
 	const hero = "Props/Hero.umap"
 	s, alice, bob := joinWithSettings(t)

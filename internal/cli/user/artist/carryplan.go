@@ -126,6 +126,11 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 		return nil, nil, err
 	}
 	merge := s.newSidecarMerge(plan, files[:len(plan.Files)])
+	for index := range plan.Files {
+		if err := merge.mergeMode(ctx, &files[index]); err != nil {
+			return nil, nil, err
+		}
+	}
 	for index := len(plan.Files); index < len(files); index++ {
 		isMerged, err := merge.mergeFile(ctx, &files[index])
 		if err != nil {

@@ -108,6 +108,20 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	return isSuperseded, err
 }
 
+// mergeMode gives owner the parent's executable bit, if only the parent has changed it.
+func (m sidecarMerge) mergeMode(ctx context.Context, owner *carry.File) error {
+	ours, err := m.workingCopy.LookUpFile(m.plan.parent, owner.Path)
+	if err != nil || ours.IsAbsent() || owner.IsAbsent() || ours.Mode == owner.Mode {
+		return err
+	}
+	revision := m.plan.revisions[owner.Revision]
+	mergeBase, err := m.findMergeBase(ctx, revision)
+	if err == nil {
+		owner.File, err = m.workingCopy.MergeMode(owner.File, mergeBase, m.plan.parent, revision)
+	}
+	return err
+}
+
 func (m sidecarMerge) findMergeBase(ctx context.Context, revision oid.ID) (_ oid.ID, err error) {
 	if _, isKnown := m.mergeBases[revision]; !isKnown {
 		m.mergeBases[revision], err = m.workingCopy.FindMergeBase(ctx, m.plan.parent, revision)

@@ -169,6 +169,11 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	if err != nil {
 		return plan, err
 	}
+	lostDeletes, err := s.workingCopy.ListLostDeletes(ctx, merge, files)
+	if err != nil {
+		return plan, err
+	}
+	plan.textConflicts = append(plan.textConflicts, lostDeletes...)
 	for _, file := range lostEdits {
 		if merge.IsCommitted { // Nobody can resolve a conflict in it, so it keeps the file at its old path.
 			plan.correctedPaths = append(plan.correctedPaths, file.Path)
@@ -207,6 +212,9 @@ func (s *Session) loadPlannedFiles(
 		tree, err := s.workingCopy.GetTreeID(revisions[file.Revision])
 		if err == nil {
 			files[index], err = s.workingCopy.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
+		}
+		if err == nil && !tree.IsZero() {
+			files[index], err = s.workingCopy.MergeMode(files[index], merge.Base, merge.Ours, merge.Theirs)
 		}
 		if err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"causal.example/causal/internal/git/gitcli"
@@ -52,4 +53,22 @@ func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File
 		return ours, false, err
 	}
 	return File{Path: ours.Path, Mode: ours.Mode, ID: ids[0]}, true, nil
+}
+
+// MergeMode returns file with the executable bit of the side that has changed it since base, if one has.
+// A chain orders only contents, so the revision of a link can have an outdated bit.
+func (c *Copy) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
+	if !file.Mode.IsRegular() {
+		return file, nil
+	}
+	versions, err := c.LookUpVersions(file.Path, base, ours, theirs)
+	if err != nil || slices.ContainsFunc(versions, func(version File) bool { return !version.Mode.IsRegular() }) {
+		return file, err
+	}
+	for _, side := range versions[1:] {
+		if side.Mode != versions[0].Mode {
+			file.Mode = side.Mode
+		}
+	}
+	return file, nil
 }

@@ -35,6 +35,9 @@ func (c *Copy) MergeLandedWork(ctx context.Context, ours, theirs oid.ID, isOwn C
 	}
 	if merge.copiesBase, merge.copiedCommits = exact.copiesBase, exact.copiedCommits; !merge.copiesBase.IsZero() {
 		paths, err := c.ListDifferentPaths(ctx, merge.Tree, exact.Tree)
+		if err == nil {
+			err = c.addRenamedEditConflicts(ctx, &exact, paths)
+		}
 		if err != nil {
 			return merge, err
 		}

@@ -1,8 +1,10 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -76,4 +78,75 @@ func (c *Copy) hasReceivedEdit(merge Merge, path string) (bool, error) {
 	}
 	result, err := c.LookUpInTree(merge.Tree, path)
 	return !result.IsAbsent() && (!slices.Contains(versions[1:], result) || slices.Contains(merge.Conflicts, path)), err
+}
+
+// ListLostDeletes returns the mergeable files that a cherry-pick deletes, and that merge.Ours has renamed to an
+// unmergeable path among replacements. Git reports that conflict only at the new path, which the plan keeps.
+func (c *Copy) ListLostDeletes(ctx context.Context, merge Merge, replacements []File) ([]string, error) {
+	if !merge.IsCherryPick || len(merge.stages) == 0 {
+		return nil, nil
+	}
+	isReplaced := MatchFiles(listFilePaths(slices.DeleteFunc(slices.Clone(replacements), File.IsAbsent)))
+	destinationsByBlob := map[string]string{}
+	for _, record := range merge.stages {
+		entry, path, _ := strings.Cut(record, "\t")
+		if fields := strings.Fields(entry); len(fields) == 3 && fields[2] == "1" && isReplaced(path) {
+			destinationsByBlob[fields[1]] = path
+		}
+	}
+	differences, err := c.Diff(ctx, merge.Base, merge.Theirs)
+	if err != nil {
+		return nil, err
+	}
+	var sources []string
+	for _, difference := range differences {
+		source, destination := difference.Old.Path, destinationsByBlob[difference.Old.ID.String()]
+		if !difference.New.IsAbsent() || destination == "" || c.IsBinaryBlob(difference.Old) {
+			continue
+		}
+		isUnmergeable, err := c.FindUnmergeable(ctx, []string{source, destination})
+		if err != nil {
+			return nil, err
+		}
+		if !isUnmergeable[source] && isUnmergeable[destination] {
+			sources = append(sources, source)
+		}
+	}
+	return sources, nil
+}
+
+// addRenamedEditConflicts makes a conflict in exact of each mergeable one of paths whose edit Git has applied to an
+// unmergeable one. The server's plan decides that path, and does not know the base of exact.
+func (c *Copy) addRenamedEditConflicts(ctx context.Context, exact *Merge, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
+	if err != nil {
+		return err
+	}
+	var renamedPaths []string
+	var unmergeableFiles []File
+	for _, path := range paths {
+		if isUnmergeable[path] {
+			unmergeableFiles = append(unmergeableFiles, File{Path: path})
+			continue
+		}
+		versions, versionsError := c.LookUpVersions(path, exact.Base, exact.Ours, exact.Theirs)
+		result, resultError := c.LookUpInTree(exact.Tree, path)
+		if err := cmp.Or(versionsError, resultError); err != nil {
+			return err
+		}
+		base, ours, theirs := versions[0], versions[1], versions[2]
+		if result.IsAbsent() && ours.IsAbsent() != theirs.IsAbsent() && ours.ID != base.ID && theirs.ID != base.ID {
+			renamedPaths = append(renamedPaths, path)
+		}
+	}
+	lostEdits, err := c.ListLostEdits(ctx, *exact, renamedPaths, unmergeableFiles)
+	if err != nil || len(lostEdits) == 0 {
+		return err
+	}
+	exact.Conflicts = append(exact.Conflicts, listFilePaths(lostEdits)...)
+	exact.Tree, err = c.ReplaceFiles(ctx, exact.Tree, lostEdits)
+	return err
 }

@@ -1,0 +1,9 @@
+# A carry or a merge undid an asset's executable bit
+
+**Found by** a model tester of plain work.
+
+**Cause.** Both took the whole tree entry from the link's revision, although a chain orders only contents.
+
+**Fix.** `MergeMode` merges the bit from the merge base.
+
+**Test.** `TestExecutableBitOfAnAssetSurvivesAnotherBranchsEdit`.
