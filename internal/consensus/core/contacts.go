@@ -29,6 +29,9 @@ func (c *Core) extendContact(peer *peerState, reachableAt time.Duration) {
 	if reachableAt-peer.reachableAt > minLeaderTimeout+peer.roundTrip {
 		peer.reachableSince = reachableAt
 	}
+	if reachableAt-peer.reachableAt >= quorumTimeout {
+		peer.reconnectedAt = reachableAt
+	}
 	peer.reachableAt = max(peer.reachableAt, reachableAt)
 }
 

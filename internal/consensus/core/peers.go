@@ -35,7 +35,9 @@ type peerState struct {
 	reachableAt time.Duration
 	// reachableSince is the end of the last gap in reachableAt.
 	reachableSince time.Duration
-	roundTrip      time.Duration
+	// reconnectedAt is the end of the last gap in reachableAt that lasted quorumTimeout.
+	reconnectedAt time.Duration
+	roundTrip     time.Duration
 	// uncheckedSince is the time of the last ping that reported no unchecked copy, or at which this replica did not lead.
 	uncheckedSince time.Duration
 	// silence tracks the gaps between the peer's pings.

@@ -48,6 +48,8 @@ type MemberStatus struct {
 	LacksInitialCopy bool
 	// IsReachable is true if messages recently passed in both directions, and for the replica itself.
 	IsReachable bool
+	// ContactID changes when the member restarts or rejoins, and when it is reachable again after it was not.
+	ContactID uint64
 	// Lag is the number of committed entries that the member had not applied at its last report.
 	Lag uint64
 	// RoundTrip is the measured round-trip time to the member, or 0 if there is no measurement.
@@ -128,11 +130,12 @@ func (c *Core) GetStatus() Status {
 		}
 	}
 	for i, record := range c.knownTable.GetMembers() {
-		member := MemberStatus{Member: describeMember(record), IsLearner: !record.IsActive, IsReachable: true}
+		member := MemberStatus{Member: describeMember(record), IsLearner: !record.IsActive, IsReachable: true, ContactID: c.incarnation}
 		appliedIndex, hasInitialCopy := c.log.applied.index, c.membership.hasInitialCopy
 		if peer := c.getPeer(record.Name); peer != nil {
 			member.IsReachable = c.haltReason == nil && c.isReachable(peer, quorumTimeout)
 			member.RoundTrip, appliedIndex = peer.roundTrip, peer.ping.GetAppliedIndex()
+			member.ContactID = peer.incarnation + uint64(peer.reconnectedAt)
 			hasInitialCopy = peer.ping.GetHasInitialCopy()
 		}
 		member.LacksInitialCopy = isNewVoter(record) && !hasInitialCopy

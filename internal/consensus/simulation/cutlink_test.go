@@ -116,3 +116,28 @@ func TestReadReplicaKeepsCommittingWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestContactIDChangesWithARestartOrACutLink(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		b, c := w.replicas[1], w.replicas[2]
+		requireChange := func(event string, isChangeExpected bool, run func()) {
+			earlierID := b.getStatus().Members[2].ContactID
+			run()
+			w.runFor(10 * time.Second)
+			if member := b.getStatus().Members[2]; !member.IsReachable || (member.ContactID != earlierID) != isChangeExpected {
+				failRun("after %s, c is %+v, and its ContactID was %d", event, member, earlierID)
+			}
+		}
+		requireChange("no fault", false, func() {})
+		requireChange("a restart", true, func() {
+			c.killProcess()
+			c.startProcess()
+		})
+		requireChange("a cut", true, func() {
+			w.getLink("b", "c").isCut = true
+			w.runFor(10 * time.Second)
+			w.getLink("b", "c").isCut = false
+		})
+	})
+}

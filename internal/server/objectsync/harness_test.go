@@ -59,6 +59,7 @@ type testReplica struct {
 	address             string
 	isCutOff, isLearner atomic.Bool
 	lacksInitialCopy    atomic.Bool
+	contactID           atomic.Uint64
 	// beforePropose, if set, runs once before this replica's next command.
 	beforePropose atomic.Pointer[func()]
 }
@@ -204,6 +205,7 @@ func (r *testReplica) GetStatus() consensus.Status {
 		}
 		status.Members = append(status.Members, consensus.MemberStatus{
 			Member: member, IsReachable: isReachable, IsLearner: replica.isLearner.Load(), LacksInitialCopy: replica.lacksInitialCopy.Load(),
+			ContactID: replica.contactID.Load(),
 		})
 	}
 	return status

@@ -27,14 +27,16 @@ type confirmation struct {
 	gcEpoch uint64
 	copies  []lfsCopy
 	expiry  time.Time
+	// members is the membership from before the copies were requested.
+	members []consensus.MemberStatus
 }
 
-func (s *Service) recordConfirmation(key objectKey, gcEpoch uint64, copies []lfsCopy) {
-	s.confirmations.Set(key, confirmation{gcEpoch: gcEpoch, copies: copies, expiry: time.Now().Add(confirmationLifetime)})
+func (s *Service) recordConfirmation(current cluster, key objectKey, gcEpoch uint64, copies []lfsCopy) {
+	s.confirmations.Set(key, confirmation{gcEpoch: gcEpoch, copies: copies, expiry: time.Now().Add(confirmationLifetime), members: current.Members})
 }
 
-// isConfirmed does not count the copy of a replica that is now unreachable or
-// a learner, since it may have lost its disk.
+// isConfirmed does not count the copy of a replica that is a learner, or has restarted
+// or been unreachable since the confirmation, because it may have lost its disk.
 func (s *Service) isConfirmed(current cluster, repository string, gcEpoch uint64, object blobstore.Object) bool {
 	confirmed, ok := s.confirmations.GetIfPresent(objectKey{repository, object.ID})
 	if !ok || confirmed.gcEpoch != gcEpoch || time.Now().After(confirmed.expiry) {
@@ -42,10 +44,17 @@ func (s *Service) isConfirmed(current cluster, repository string, gcEpoch uint64
 	}
 	return s.isDurable(current, selectByIndex(confirmed.copies, func(index int) bool {
 		stored := confirmed.copies[index]
-		return stored.size == object.Size && slices.ContainsFunc(current.Members, func(member consensus.MemberStatus) bool {
-			return member.Name == stored.address.Name && member.IsReachable && !member.IsLearner
-		})
+		member, earlier := findMember(current.Members, stored.address.Name), findMember(confirmed.members, stored.address.Name)
+		return stored.size == object.Size && member.IsReachable && !member.IsLearner && member.ContactID == earlier.ContactID
 	}))
+}
+
+// findMember returns the zero value if members has none called name.
+func findMember(members []consensus.MemberStatus, name string) consensus.MemberStatus {
+	if index := slices.IndexFunc(members, func(member consensus.MemberStatus) bool { return member.Name == name }); index >= 0 {
+		return members[index]
+	}
+	return consensus.MemberStatus{}
 }
 
 type rejoinRequest struct {
@@ -54,7 +63,7 @@ type rejoinRequest struct {
 }
 
 // announceRejoin tells the peers that this replica may have lost what it confirmed, and which store it has now.
-// A failed call is ignored: a peer does not count a replica that it cannot reach.
+// A failed call is ignored: a peer drops the confirmations of a replica that has restarted or been unreachable.
 func (s *Service) announceRejoin(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stragglerTimeout)
 	defer cancel()
@@ -133,7 +142,7 @@ func (s *Service) confirmBatch(ctx context.Context, repository string, gcEpoch u
 		for index, object := range objects {
 			switch copies := search.copies[index]; {
 			case isDurable(copies):
-				s.recordConfirmation(objectKey{repository, object.ID}, gcEpoch, copies)
+				s.recordConfirmation(current, objectKey{repository, object.ID}, gcEpoch, copies)
 			case len(copies) == 0 && slices.Contains(search.silentNames, s.config.Name):
 				// An upload at a cut-off replica is only in its own store.
 				return nil, &silentHolderError{"LFS object " + object.ID.String(), search.silentNames}

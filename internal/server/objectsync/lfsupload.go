@@ -104,7 +104,7 @@ func (s *Service) UploadLFS(ctx context.Context, repository, user string, object
 	copies, err := upload.waitForMajority(waitCtx, current, localErr)
 	switch {
 	case err == nil:
-		s.recordConfirmation(key, gcEpoch, copies)
+		s.recordConfirmation(current, key, gcEpoch, copies)
 		s.recentUploads.addObject(repository, user, object)
 	case localErr == nil && !s.getStatus().HasQuorum:
 		return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -134,4 +135,21 @@ func TestRejoinReplacesTheStoreIDThatPeersRemember(t *testing.T) {
 		cluster.c.announceRejoin(t.Context())
 		return cluster.a.storeIDs.get("c") == cluster.c.storeIDs.get("c")
 	})
+}
+
+func TestConfirmationOmitsAReplicaThatRejoinedWithoutAnAnnouncement(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	cluster.a.store.isDown.Store(true)
+	object := generateObject(1000)
+	require.NoError(t, cluster.b.upload(object))
+	listUnconfirmed := func() []blobstore.Object {
+		gcEpoch, err := cluster.b.readGCEpoch(testRepository)
+		require.NoError(t, err)
+		unconfirmed, err := cluster.b.ListUnconfirmedLFS(testRepository, gcEpoch, []blobstore.Object{object.Object})
+		require.NoError(t, err)
+		return unconfirmed
+	}
+	require.Empty(t, listUnconfirmed())
+	cluster.c.contactID.Add(1)
+	require.Len(t, listUnconfirmed(), 1)
 }
