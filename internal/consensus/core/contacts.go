@@ -35,11 +35,11 @@ func (c *Core) extendContact(peer *peerState, reachableAt time.Duration) {
 	peer.reachableAt = max(peer.reachableAt, reachableAt)
 }
 
-// listContacts describes the members that this replica reaches.
+// listContacts describes the members that this replica reaches, also under a new id, which only a leader that reaches them can admit.
 func (c *Core) listContacts() (contacts []*wire.Contact) {
 	for _, member := range c.knownTable.GetMembers() {
-		if c.getRecentPing(member.Id, quorumTimeout) != nil {
-			own := c.getPeer(member.Name).getContact()
+		if peer := c.getPeer(member.Name); c.isReachable(peer, quorumTimeout) {
+			own := peer.getContact()
 			contacts = append(contacts, &wire.Contact{
 				MemberId: member.Id, Age: int64(c.now - own.end), Duration: int64(own.end - own.start),
 			})

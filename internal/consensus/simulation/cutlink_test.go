@@ -141,3 +141,22 @@ func TestContactIDChangesWithARestartOrACutLink(t *testing.T) {
 		})
 	})
 }
+
+func TestEmptyVoterRejoinsWhileItsLinkToTheLeaderIsCut(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		a, c := w.replicas[0], w.replicas[2]
+		w.requireWithin(time.Minute, "a leads", func() bool { return a.getStatus().Leader == "a" })
+		c.killProcess()
+		c.disk = newDisk()
+		w.getLink("a", "c").isCut, w.getLink("c", "a").isCut = true, true
+		termCount := len(w.checker.leaders)
+		c.startProcess()
+		w.requireWithin(30*time.Second, "c serves", func() bool { return c.getStatus().IsCaughtUp && c.getStatus().HasQuorum })
+		c.commitCommands(1)
+		w.runFor(time.Minute)
+		if electionCount := len(w.checker.leaders) - termCount; electionCount != 1 {
+			failRun("leadership moved %d times", electionCount)
+		}
+	})
+}
