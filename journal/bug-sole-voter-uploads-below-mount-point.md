@@ -11,6 +11,8 @@ unmounted. The check wraps the store, so it also covers what a read replica forw
 
 **Cost.** An object that was lost earlier blocks new uploads to a new directory until the admin deletes `objectsync.json`, as the refusal says.
 
+**Regression.** A model tester of the fix found that one unpushed asset makes the whole batch of that command fail. The refusal now names the form that omits it.
+
 **Not covered.** A replica that has no recorded object has nothing to miss, so it adopts the empty directory and is ready.
 
 **Tests.** `TestSoleVoterWithoutItsLFSVolumeRefusesNewObjects` follows each of the three remedies. `TestUndoneStoreChangeIsReadyOnlyWithTheObjectsPushedMeanwhile`

@@ -153,6 +153,7 @@ func TestSoleVoterWithoutItsLFSVolumeRefusesNewObjects(t *testing.T) {
 			require.NoFileExists(t, w.getObjectPath(cluster, "a", "uploaded at the read replica"))
 
 			if remedy == "upload again" {
+				w.alice.RunExpectingFailure("git lfs push --all origin origin/BRANCH", "git", "lfs", "push", "--all", "origin")
 				w.alice.RunGit("lfs", "push", "--all", "origin", "origin/main")
 				cluster.WaitForReplicas("a")
 			} else {
