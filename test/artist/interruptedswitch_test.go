@@ -2,6 +2,7 @@ package artist_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,7 @@ func TestSubmitRefusesASwitchThatWroteTheIndexButNotHead(t *testing.T) {
 		alice.runCausal("submit", "-m", "Light the harbor")
 		alice.expectOnlyChangeOnMain(oldTip, harbor)
 		s.expectPushed("main", harbor, "harbor v2")
-	}, "true", "git branch -D old", "git add --all")
+	}, "true", "git branch -D old", "git causal status", "git causal lock "+docks)
 }
 
 func TestStagedFilesOfAnInterruptedSwitchAreSubmittedOnceConfirmed(t *testing.T) {
@@ -69,22 +70,88 @@ func TestDeliberatelyStagedVersionsOfAnotherCommitNeedNoConfirmation(t *testing.
 		"git causal restore --overwrite old "+harbor,
 		"git switch -c undo && git revert --no-edit HEAD && git switch main && git merge --squash undo",
 		"git switch -c undo && git revert --no-edit HEAD && git switch main && git cherry-pick --no-commit undo",
-		"git revert --no-edit HEAD && git branch undo && git reset --soft HEAD~")
+		"git revert --no-edit HEAD && git branch undo && git reset --soft HEAD~",
+		"git revert --no-edit HEAD && git commit --allow-empty -m Empty && git reset --soft HEAD~ && git reset --soft HEAD~",
+		"git checkout old -- "+harbor+" && git stash && git stash pop --index")
 }
 
-func TestSubmitRefusesOlderVersionsWithoutAMissingOrTruncatedFile(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.CommitFile(notes, "newer notes\n")
-	alice.CommitFile(readme, "newer readme\n")
-	alice.RunGit("push")
-	// A switch that is killed between two files leaves the same state.
-	alice.RunGit("restore", "--source=HEAD~2", ".")
-	alice.WriteFile("other.txt", "other\n")
+func TestStagingThatUndoesTheBranchsFilesNeedsNoConfirmation(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.RunGit("branch", "old")
+		alice.CommitFile("Source/a.txt", "a\n")
+		alice.CommitFile("Source/b.txt", "b\n")
+		alice.RunGit("push")
+		alice.Run("sh", "-c", command)
+		expectedTree := alice.Run("sh", "-c", "cp .git/index .git/copy && GIT_INDEX_FILE=.git/copy git write-tree")
 
-	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add another file"))
+		alice.runCausal("submit", "-m", "Reorganize")
 
-	alice.expectChanges("?? other.txt")
+		alice.fetchMain()
+		require.Equal(alice.t, expectedTree, alice.RunGit("rev-parse", "origin/main^{tree}"))
+	},
+		"git mv Source Library",
+		"git rm -r Source && echo c >c.txt && git add c.txt",
+		"git rm -r --cached Source && echo Source >>.gitignore && git add .gitignore")
+}
+
+func TestConfirmationOfAnInterruptedSwitchKeepsTheSelectionAndOptions(t *testing.T) {
+	t.Parallel()
+	for arguments, expectedPaths := range map[string]string{
+		"":       "Source/a.txt Source/own.txt other.txt",
+		"--land": "Source/a.txt Source/own.txt other.txt",
+		".":      "Source/a.txt Source/own.txt",
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.CommitFile("Source/a.txt", "older\n")
+			alice.CommitFile("Source/a.txt", "newer\n")
+			alice.RunGit("push")
+			alice.runCausal("lock", harbor)
+			alice.killAfterIndexWrite("switch", "--detach", "HEAD~")
+			alice.WriteFile("Source/own.txt", "own\n")
+			alice.WriteFile("other.txt", "other\n")
+			refusal := alice.RunExpectingFailure("interrupted switch", "sh", "-c", "cd Source && git causal submit --keep-locks -m 'My words' "+arguments)
+
+			alice.Run("sh", "-c", "cd Source && "+listCures(refusal)[1])
+
+			alice.fetchMain()
+			published := alice.RunGit("log", "-1", "--format=%s", "--name-only", "origin/main")
+			require.Equal(t, strings.Fields("My words "+expectedPaths), strings.Fields(published))
+			require.Contains(t, alice.runCausal("locks"), harbor)
+		})
+	}
+}
+
+func TestAdviceForAnInterruptedSwitchDestroysNoFileOfTheUser(t *testing.T) {
+	t.Parallel()
+	for name, ownPath := range map[string]string{
+		"ignored file at a deleted path":      "local.cfg",
+		"file in a directory that was a file": "build/own.txt",
+		"file that was a directory":           "Tools",
+	} {
+		t.Run(name, func(t *testing.T) {
+			alice := newStudio(t).joinWithClone("alice", "a")
+			alice.CommitFile("build/flags.txt", "flags\n")
+			alice.RunGit("branch", "old")
+			alice.Run("sh", "-c", "rm -r build && mkdir Tools && touch build local.cfg Tools/a.txt && git add --all && git commit -m Build")
+			alice.Run("sh", "-c", "mkdir -p .git/info && echo local.cfg >>.git/info/exclude && git reset --hard")
+			alice.killAfterIndexWrite("switch", "old")
+			if ownPath == "Tools" { // A staged delete below the user's file is no leftover.
+				alice.RunGit("reset")
+			}
+			alice.WriteFile(ownPath, "uncommitted\n")
+
+			refusal := alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing")
+
+			require.NotContains(t, refusal, "git restore")
+			require.Contains(t, refusal, "would replace "+ownPath)
+			alice.Run("mv", ownPath, t.TempDir())
+			alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
+			alice.expectChanges()
+		})
+	}
 }
 
 func TestAdviceUndoesAnInterruptedSwitchThatChangedModesAndFileTypes(t *testing.T) {
@@ -107,4 +174,19 @@ func TestAdviceUndoesAnInterruptedSwitchThatChangedModesAndFileTypes(t *testing.
 			alice.expectChanges()
 		})
 	}
+}
+
+func TestPlainEditsDownloadNoOlderTree(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile(notes, "older notes\n")
+		olderTree := alice.RunGit("rev-parse", "HEAD^{tree}")
+		alice.CommitFile(notes, "newer notes\n")
+		alice.RunGit("push")
+		alice.RunGit("clone", "--filter=tree:0", alice.RunGit("remote", "get-url", "origin"), ".git/treeless")
+
+		alice.Run("sh", "-c", "cd .git/treeless && echo edit | tee -a "+notes+" "+readme+" && "+command+" && git causal status")
+
+		require.NotContains(alice.t, alice.RunGit("-C", ".git/treeless", "cat-file", "--batch-all-objects", "--batch-check"), olderTree)
+	}, "true", "git add --all")
 }

@@ -64,6 +64,25 @@ func TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit(t *test
 	require.Equal(t, seededNotes, published)
 }
 
+func TestKnownIssueSubmitPublishesAnInterruptedSwitchThatLooksLikeTheUsersWork(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile(notes, "newer notes\n")
+		alice.CommitFile(readme, "newer readme\n")
+		alice.RunGit("push")
+		alice.killAfterIndexWrite("switch", "--detach", "HEAD~2")
+		alice.WriteFile("other.txt", "other\n")
+		alice.Run("sh", "-c", "rm -f .git/FETCH_HEAD && "+command)
+
+		alice.runWronglyAccepted("causal", "submit", "-m", "Add another file")
+
+		s.expectPushed("main", notes, seededNotes)
+	},
+		"git add other.txt",
+		// A switch that is killed between two files leaves the same state.
+		"git reset")
+}
+
 func TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "a")

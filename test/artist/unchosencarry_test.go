@@ -91,6 +91,24 @@ func TestPushOfAnotherCommitThanHeadPublishesNoCarry(t *testing.T) {
 		"(git switch -c other origin/main && git causal lock --sync "+docks+" && git causal unlock "+docks+") >/dev/null 2>&1 && git push origin main")
 }
 
+func TestAdviceToPublishACarryDoesTheRefusedPush(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, command string) {
+		s := addPropsBranch(studio)
+		s.bob.RunGit("switch", "-c", "feature")
+		s.bob.runCausal("lock", "--sync", harbor)
+		s.bob.CommitFile(notes, "finished notes\n")
+		expectedTip := s.bob.GetRevision("HEAD")
+
+		s.bob.Run("sh", "-c", listCures(s.bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command))[1])
+
+		require.Equal(s.bob.t, expectedTip, s.bob.fetchMain())
+		s.expectPushed("main", harbor, "harbor v1")
+	},
+		"git switch main && git push origin feature:main",
+		"git push origin HEAD:main",
+		"echo later >later.txt && git add later.txt && git commit -m Later && git push origin HEAD~:main")
+}
+
 func TestPushOfAnotherCommitThanHeadPublishesAnEditedCarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -22,10 +23,7 @@ func (s *Session) listUnchosenChanges(
 ) ([]workcopy.Change, error) {
 	leftovers, err := s.workingCopy.ListLeftovers(ctx, changes)
 	leftovers = slices.DeleteFunc(leftovers, func(change workcopy.Change) bool { return isNamed(change.Path) })
-	isDelete := func(change workcopy.Change) bool {
-		return change.IsMissing || (change.IsStaged && !s.workingCopy.IsOnDisk(change.Path))
-	}
-	if err != nil || !slices.ContainsFunc(leftovers, isDelete) {
+	if err != nil || !slices.ContainsFunc(leftovers, func(change workcopy.Change) bool { return change.IsMissing }) {
 		return leftovers, err
 	}
 	isLeftover := workcopy.MatchFiles(mapSlice(leftovers, getChangedPath))
@@ -35,7 +33,7 @@ func (s *Session) listUnchosenChanges(
 	isDeleted := workcopy.MatchFiles(slices.DeleteFunc(chosenPaths, s.workingCopy.IsOnDisk))
 	return slices.DeleteFunc(leftovers, func(change workcopy.Change) bool {
 		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
-		return isDelete(change) && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
+		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
 	}), err
 }
 
@@ -76,8 +74,13 @@ func removeNestedPaths(paths []string) []string {
 	})
 }
 
-// describeUnchosenChanges returns the possible cause of changes, and both choices.
-func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
+// describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
+// confirms them if staging cannot. If it is "", a submit of only changes does.
+func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitCommand string) ([]string, error) {
+	obstacles, err := s.workingCopy.ListRestoreObstacles(changes)
+	if err != nil {
+		return nil, err
+	}
 	var untracked []string
 	for _, change := range changes {
 		if change.IsUntracked {
@@ -89,26 +92,53 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
 	if len(untracked) > 0 {
 		undoCommand = "git add --sparse " + s.formatPathspecs(untracked) + " && " + undoCommand
 	}
+	undoAdvice := "Get this branch's files back:  " + undoCommand
+	if len(obstacles) > 0 {
+		undoAdvice = "This branch's files would replace " + describePaths(obstacles) +
+			". To get them back, first move that out of the working copy, and run this command again."
+	}
 	confirmCommand := "git add --sparse " + s.formatPathspecs(paths)
 	// Staging confirms nothing that the interrupted command may have staged itself.
 	if s.workingCopy.HasUnfinishedWrite() || slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsStaged }) {
-		confirmCommand = `git causal submit -m "Describe the change" ` + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
+		confirmCommand = cmp.Or(submitCommand,
+			`git causal submit -m "Describe the change" `+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...))
 	}
 	return []string{
 		"An interrupted switch, pull or update can leave changes such as those to " + describePaths(paths) +
 			": a file is missing, or has another commit's version.",
-		"Get this branch's files back:  " + undoCommand,
+		undoAdvice,
 		"Or, if you made these changes on purpose, confirm them:  " + confirmCommand,
+	}, nil
+}
+
+// formatConfirmedSubmit returns the submit of options that also names paths, and selects nothing more or less.
+func (s *Session) formatConfirmedSubmit(options SubmitOptions, paths []string) string {
+	selection, suffix := options.Paths, ""
+	if len(selection) == 0 {
+		selection = []string{s.workingCopy.GetRelativePath(".")}
+		if options.Land { // With that path, --land would also publish the carries of files that are not held.
+			suffix = " && " + options.formatCommand()
+			options.Land, options.KeepLocks = false, true
+		}
 	}
+	options.Paths = slices.Concat(selection, mapSlice(paths, s.workingCopy.GetRelativePath))
+	return options.formatCommitCommand() + suffix
 }
 
 // refuseUnchosenChanges refuses to commit what an unfinished checkout may have left, unless selectors name it.
-func (s *Session) refuseUnchosenChanges(ctx context.Context, changes []workcopy.Change, selectors []workcopy.Selector) error {
+func (s *Session) refuseUnchosenChanges(
+	ctx context.Context, options SubmitOptions, changes []workcopy.Change, selectors []workcopy.Selector,
+) error {
 	unchosen, err := s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(selectors))
-	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), newFilter(selectors).Match) {
+	isSelected := newFilter(selectors).Match
+	selectedPaths := slices.DeleteFunc(mapSlice(unchosen, getChangedPath), func(path string) bool { return !isSelected(path) })
+	if err != nil || len(selectedPaths) == 0 {
 		return err
 	}
-	lines := s.describeUnchosenChanges(unchosen)
+	lines, err := s.describeUnchosenChanges(unchosen, s.formatConfirmedSubmit(options, selectedPaths))
+	if err != nil {
+		return err
+	}
 	lines[0] += " Nothing was committed."
 	return refuse(CodeLocalEdits, lines...)
 }
@@ -119,7 +149,8 @@ func (s *Session) refuseUnchosenPaths(ctx context.Context, paths []string, alter
 	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), workcopy.MatchFiles(paths)) {
 		return err
 	}
-	return refuse(CodeLocalEdits, append(s.describeUnchosenChanges(unchosen), alternatives...)...)
+	lines, err := s.describeUnchosenChanges(unchosen, "")
+	return cmp.Or[error](err, refuse(CodeLocalEdits, append(lines, alternatives...)...))
 }
 
 func (s *Session) scanUnchosenChanges(ctx context.Context) ([]workcopy.Change, error) {
@@ -145,6 +176,7 @@ func (s *Session) markUnchosenChanges(ctx context.Context, reports []FileReport)
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
 		}
 	}
-	s.notifyInfo(s.describeUnchosenChanges(unchosen)...)
-	return nil
+	lines, err := s.describeUnchosenChanges(unchosen, "")
+	s.notifyInfo(lines...)
+	return err
 }

@@ -66,7 +66,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		if err := refuseUnseenPush(ctx, config, remoteName, refspec); err != nil {
 			return err
 		}
-		return checkStockPush(ctx, remoteName, refspec, credentials, reporter)
+		return checkStockPush(ctx, config, remoteName, refspec, credentials, reporter)
 	})
 	if err == nil && len(result.FetchedTips) > 0 {
 		overrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)

@@ -46,7 +46,7 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if changes, err = s.removeUneditedCarries(ctx, changes, selectors); err != nil {
 		return err
 	}
-	if err := s.refuseUnchosenChanges(ctx, changes, selectors); err != nil {
+	if err := s.refuseUnchosenChanges(ctx, options, changes, selectors); err != nil {
 		return err
 	}
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {

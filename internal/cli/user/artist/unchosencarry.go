@@ -17,8 +17,12 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
+
+// landKey is the setting that does for "git push" what --land does for a submit.
+const landKey = "causal.land"
 
 // listRecommittedCarries returns the unedited, unneeded files of the working copy's carries that a commit
 // of the user's own has, as after "git commit --amend", "git reset --soft" or "git merge --squash".
@@ -115,25 +119,36 @@ func (s *Session) refuseRecommittedCarries(ctx context.Context, local localCarri
 	if options.Land {
 		return nil
 	}
+	return s.refuseRecommittedFiles(ctx, local, func(paths []string) string { return s.formatLandCommand(options, paths) })
+}
+
+func (s *Session) formatLandCommand(options SubmitOptions, paths []string) string {
+	options.Land, options.Paths = true, mapSlice(paths, s.workingCopy.GetRelativePath)
+	return options.formatCommand()
+}
+
+func (s *Session) refuseRecommittedFiles(ctx context.Context, local localCarries, formatLandCommand func(paths []string) string) error {
 	files, err := s.listRecommittedCarries(ctx, local)
 	if len(files) == 0 {
 		return err
 	}
 	paths := mapSlice(files, getCarriedPath)
-	options.Land, options.Paths = true, mapSlice(paths, s.workingCopy.GetRelativePath)
 	return refuse(CodeLocalEdits,
 		"Nothing was pushed, because your commits include work from another branch that you have not edited: "+describePaths(paths)+".",
-		"If you did not mean to land it, take it out of them, then try again:  git causal rescue "+explain.QuotePaths(options.Paths...),
-		"Or publish that work too:  "+options.formatCommand())
+		"If you did not mean to land it, take it out of them, then try again:  git causal rescue "+
+			explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...),
+		"Or publish that work too:  "+formatLandCommand(paths))
 }
 
 // checkStockPush refuses a "git push" of refspec that would put a carry on a trunk which a submit would withhold.
 // Its author could then not retract it.
-func checkStockPush(ctx context.Context, remoteName, refspec string, credentials remote.Credentials, reporter Reporter) error {
+func checkStockPush(
+	ctx context.Context, config gitcli.Config, remoteName, refspec string, credentials remote.Credentials, reporter Reporter,
+) error {
 	source, refName, _ := strings.Cut(refspec, ":")
 	gitDirectory := os.Getenv("GIT_DIR")
 	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
-	if source == "" || !isBranch || os.Getenv(worktree.SkipVariable) != "" || !carry.HasRecords(gitDirectory) {
+	if source == "" || !isBranch || os.Getenv(worktree.SkipVariable) != "" || config.Get(landKey) == "true" || !carry.HasRecords(gitDirectory) {
 		return nil
 	}
 	s, err := openAs(ctx, "", credentials, reporter)
@@ -162,28 +177,38 @@ func checkStockPush(ctx context.Context, remoteName, refspec string, credentials
 // It makes the session treat commit as HEAD, so the caller must only close the session afterwards.
 func (s *Session) refusePushedCarries(ctx context.Context, scope string, commit oid.ID, source, refName string) error {
 	workingCopy := s.workingCopy
-	if commit == workingCopy.Head && workingCopy.Branch != "" {
-		return s.refuseWithheldCarries(ctx, scope, func(oid.ID) string { return "git causal submit" })
+	// A submit publishes HEAD to the branch of the same name, so it can replace no other push.
+	if commit == workingCopy.Head && (refName == api.BranchRefPrefix+workingCopy.Branch || refName == api.SubmitRefPrefix+workingCopy.Branch) {
+		return s.refuseWithheldCarries(ctx, scope, func(oid.ID) string { return "git causal submit" },
+			func(paths []string) string { return s.formatLandCommand(SubmitOptions{}, paths) })
 	}
 	switchPrefix := ""
-	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch {
+	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != workingCopy.Branch {
 		workingCopy.Branch, switchPrefix = branch, "git switch "+explain.QuotePaths(branch)+" && "
 	}
 	workingCopy.Head = commit
 	if _, err := workingCopy.FindBaseRevision(ctx); err != nil {
 		return err
 	}
-	err := s.refuseWithheldCarries(ctx, scope, func(ownCommit oid.ID) string {
-		return shellescape.QuoteCommand([]string{"git", "push", workingCopy.Remote, ownCommit.String() + ":" + refName})
-	})
+	formatPushCommand := func(pushed oid.ID, options ...string) string {
+		if workingCopy.Config.Get(overwriteUnseenKey) == "true" {
+			options = append(options, "-c", overwriteUnseenKey+"=true")
+		}
+		return shellescape.QuoteCommand(slices.Concat([]string{"git"}, options, []string{"push", workingCopy.Remote, pushed.String() + ":" + refName}))
+	}
+	err := s.refuseWithheldCarries(ctx, scope, func(ownCommit oid.ID) string { return formatPushCommand(ownCommit) },
+		func([]string) string { return formatPushCommand(commit, "-c", landKey+"=true") })
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
 		refusal.Message = strings.ReplaceAll(refusal.Message, ":  git causal ", ":  "+switchPrefix+"git causal ")
 	}
 	return err
 }
 
-// refuseWithheldCarries advises formatPushCommand of ownCommit, which is HEAD without the carries that a submit would withhold.
-func (s *Session) refuseWithheldCarries(ctx context.Context, scope string, formatPushCommand func(ownCommit oid.ID) string) error {
+// refuseWithheldCarries advises formatPushCommand of ownCommit, which is HEAD without the carries that a submit would withhold,
+// or formatLandCommand of their paths.
+func (s *Session) refuseWithheldCarries(
+	ctx context.Context, scope string, formatPushCommand func(ownCommit oid.ID) string, formatLandCommand func(paths []string) string,
+) error {
 	s.base = s.workingCopy.SharedBase
 	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope}, s.workingCopy.Head)
 	if err != nil {
@@ -198,12 +223,12 @@ func (s *Session) refuseWithheldCarries(ctx context.Context, scope string, forma
 	}
 	paths := mapSlice(local.ListFiles(submitted.isOmitted), getCarriedPath)
 	if len(paths) == 0 {
-		return s.refuseRecommittedCarries(ctx, local, SubmitOptions{})
+		return s.refuseRecommittedFiles(ctx, local, formatLandCommand)
 	}
 	return refuse(CodeLocalEdits,
 		"Nothing was pushed, because the push would publish work from another branch that you have not edited: "+describePaths(paths)+".",
 		"Push your own commits without it:  "+formatPushCommand(submitted.commit),
-		"Or publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
+		"Or publish that work too:  "+formatLandCommand(paths))
 }
 
 // removeUneditedCarries removes the unstaged changes of carried files that still have the carried content, unless selectors

@@ -104,16 +104,13 @@ func (c *Copy) findUnfinishedWrites(ctx context.Context, changes []Change) (map[
 }
 
 // findOlderVersions returns the versions in recent commits that paths have on disk. A user also puts an older version back
-// on purpose, so it requires several such files, or the one at which a checkout has stopped: missing, or possibly truncated.
+// on purpose, so it requires the file at which a checkout has stopped: one that is missing, or one of those that may be truncated.
 func (c *Copy) findOlderVersions(ctx context.Context, paths []string, isFileMissing bool) ([]File, error) {
 	mayBeTruncated := func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
 		return err == nil && info.Mode().IsRegular() && info.Size()%diskBlockSize == 0
 	}
-	isEvidence := func(paths []string) bool {
-		return isFileMissing || len(paths) > 1 || slices.ContainsFunc(paths, mayBeTruncated)
-	}
-	if !isEvidence(paths) {
+	if !isFileMissing && !slices.ContainsFunc(paths, mayBeTruncated) {
 		return nil, nil
 	}
 	versions, err := c.listRefVersions(ctx, paths, fmt.Sprint("--max-count=", maxComparedCommits))
@@ -121,7 +118,7 @@ func (c *Copy) findOlderVersions(ctx context.Context, paths []string, isFileMiss
 		return nil, err
 	}
 	matches, err := c.selectOnDisk(ctx, versions)
-	if !isEvidence(slices.Collect(maps.Keys(indexByPath(matches)))) {
+	if !isFileMissing && !slices.ContainsFunc(listFilePaths(matches), mayBeTruncated) {
 		return nil, err
 	}
 	return matches, err

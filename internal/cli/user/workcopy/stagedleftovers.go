@@ -1,56 +1,53 @@
 package workcopy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
-// listStagedLeftovers returns the paths of changes that a checkout may have staged before it was interrupted, without moving HEAD.
-// Every file in which its target differs from HEAD is then staged. A user can stage the same files, so that is not sufficient:
-// the index must also cache a tree of the target, or have several files of a ref's tip and another change that has invalidated the cache.
+// listStagedLeftovers returns the paths of changes that a checkout has staged, if it was interrupted before it moved HEAD.
 func (c *Copy) listStagedLeftovers(ctx context.Context, changes []Change) ([]string, error) {
-	if c.Head.IsZero() || !slices.ContainsFunc(changes, func(change Change) bool { return change.IsStaged }) || c.hasUncommittedOperation() {
-		return nil, nil
-	}
-	comparison, err := c.newStagedComparison(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var leftovers []File
-	isCompared := map[oid.ID]bool{}
-	for _, walkOption := range []string{onlyTipsOption, fmt.Sprint("--max-count=", maxComparedCommits)} {
-		trees, err := c.listRefTrees(ctx, walkOption)
-		if err != nil {
-			return nil, err
-		}
-		for _, tree := range trees {
-			if isCompared[tree] {
-				continue
-			}
-			isCompared[tree] = true
-			var match stagedMatch
-			isCovered, err := comparison.compareEntries(File{Mode: object.ModeTree, ID: trees[0]}, File{Mode: object.ModeTree, ID: tree}, &match)
-			if err != nil {
-				return nil, err
-			}
-			mayBeInvalidated := walkOption == onlyTipsOption && len(match.files) > 1 && len(match.files) < len(comparison.staged)
-			if isCovered && (match.hasCachedTree || mayBeInvalidated) {
-				leftovers = append(leftovers, match.files...)
-			}
-		}
-	}
-	leftovers, err = comparison.removeResetFiles(ctx, leftovers)
 	// A later save is the user's own, and the advice for a leftover would discard it.
 	isSaved := MatchFiles(listChangedPaths(changes, func(change Change) bool { return change.isUnstaged && c.IsOnDisk(change.Path) }))
-	return slices.DeleteFunc(listFilePaths(leftovers), isSaved), err
+	paths := listChangedPaths(changes, func(change Change) bool { return change.IsStaged && !isSaved(change.Path) })
+	if len(paths) == 0 || c.Head.IsZero() || c.hasUncommittedOperation() {
+		return nil, nil
+	}
+	if isCheckout, err := c.isIndexOfAnotherCommit(ctx); !isCheckout {
+		return nil, err
+	}
+	return paths, nil
+}
+
+// isIndexOfAnotherCommit reports whether the index caches the root tree of a ref's tip or a recent commit, as after a checkout,
+// and no other command explains that. Staging a file invalidates the cache, so equal content is not sufficient. It reads no tree.
+func (c *Copy) isIndexOfAnotherCommit(ctx context.Context) (bool, error) {
+	indexTree, err := c.GetWorktree().ReadCachedRootTree()
+	if err != nil || indexTree.IsZero() {
+		return false, err
+	}
+	// "git stash pop --index" records its result there.
+	mergedTree, err := readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", "AUTO_MERGE")
+	if err != nil || mergedTree == indexTree {
+		return false, err
+	}
+	resetTrees, err := c.listResetTrees(ctx)
+	if err != nil || slices.Contains(resetTrees, indexTree) {
+		return false, err
+	}
+	for _, walkOption := range []string{onlyTipsOption, fmt.Sprint("--max-count=", maxComparedCommits)} {
+		if trees, err := c.listRefTrees(ctx, walkOption); err != nil || slices.Contains(trees, indexTree) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // hasUncommittedOperation reports an operation that stages files on purpose, including "git cherry-pick --no-commit".
@@ -59,93 +56,56 @@ func (c *Copy) hasUncommittedOperation() bool {
 	return err == nil || c.GetAbortableOperation() != ""
 }
 
-// removeResetFiles removes from files those that "git reset --soft" has left staged, if a reset has made the last move of HEAD.
-func (s stagedComparison) removeResetFiles(ctx context.Context, files []File) ([]File, error) {
-	c := s.workingCopy
-	if len(files) == 0 {
-		return nil, nil
-	}
-	subject, err := c.Git.Read(ctx, "log", "--walk-reflogs", "--max-count=1", "--no-show-signature", "--format=%gs", "HEAD", "--")
-	if err != nil || (subject != "" && !strings.HasPrefix(subject, "reset:")) {
-		return files, err
-	}
-	previousHead, err := c.ResolveCommit(ctx, "ORIG_HEAD")
-	if err != nil || previousHead.IsZero() {
-		return files, err
-	}
-	headTree, headError := c.GetTreeID(c.Head)
-	previousTree, previousError := c.GetTreeID(previousHead)
-	if err := cmp.Or(headError, previousError); err != nil {
+// listResetTrees returns the trees that "git reset --soft" may have left in the index:
+// those that HEAD had before each of its last moves, as far back as resets made these.
+func (c *Copy) listResetTrees(ctx context.Context) ([]oid.ID, error) {
+	const maxResetCount = 100
+	output, err := c.Git.Read(ctx, "log", "--walk-reflogs", fmt.Sprint("--max-count=", maxResetCount),
+		"--no-show-signature", "--format=%T %gs", "HEAD", "--")
+	if err != nil {
 		return nil, err
 	}
-	var match stagedMatch
-	isCovered, err := s.compareEntries(File{Mode: object.ModeTree, ID: headTree}, File{Mode: object.ModeTree, ID: previousTree}, &match)
-	isReset := indexByPath(match.files)
-	return slices.DeleteFunc(files, func(file File) bool { return isCovered && isReset[file.Path] == file }), err
-}
-
-// stagedComparison compares the staged changes with the differences between HEAD and other trees.
-type stagedComparison struct {
-	workingCopy *Copy
-	staged      map[string]File
-	// isChanged has the paths of staged and their ancestors.
-	isChanged map[string]bool
-	isCached  map[oid.ID]bool
-}
-
-// stagedMatch is what the staged changes have of one tree.
-type stagedMatch struct {
-	files         []File
-	hasCachedTree bool
-}
-
-func (c *Copy) newStagedComparison(ctx context.Context) (stagedComparison, error) {
-	staged, err := c.listStagedFiles(ctx, c.gitDirectory)
-	if err != nil {
-		return stagedComparison{}, err
+	if output == "" { // HEAD has no reflog.
+		tree, err := readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", "ORIG_HEAD^{tree}")
+		return []oid.ID{tree}, err
 	}
-	isCached, err := c.GetWorktree().ReadCachedTrees()
-	return stagedComparison{c, indexByPath(staged), collectAncestors(listFilePaths(staged)), isCached}, err
-}
-
-// compareEntries reports whether each file that differs between committed and target, two entries
-// at target.Path, has a staged change. It adds those that are staged as in target to match.
-func (s stagedComparison) compareEntries(committed, target File, match *stagedMatch) (isCovered bool, _ error) {
-	if (committed.ID == target.ID && committed.Mode == target.Mode) || committed.Mode == object.ModeGitlink || target.Mode == object.ModeGitlink {
-		return true, nil
-	}
-	if !s.isChanged[target.Path] {
-		return false, nil
-	}
-	if committed.Mode.IsBlob() || target.Mode.IsBlob() {
-		staged, isStaged := s.staged[target.Path]
-		if !isStaged {
-			return false, nil
-		}
-		if staged.ID == target.ID || (staged.IsAbsent() && target.Mode == object.ModeTree) {
-			match.files = append(match.files, staged)
+	var trees []oid.ID
+	for line := range strings.Lines(output) {
+		treeName, subject, _ := strings.Cut(strings.TrimSpace(line), " ")
+		tree, err := oid.Parse(treeName)
+		if trees = append(trees, tree); err != nil || !strings.HasPrefix(subject, "reset:") {
+			return trees, err
 		}
 	}
-	match.hasCachedTree = match.hasCachedTree || s.isCached[target.ID]
-	children := map[string][2]File{}
-	for side, directory := range []File{committed, target} {
-		if directory.Mode != object.ModeTree {
+	return trees, nil
+}
+
+// ListRestoreObstacles returns the user's files that "git restore" of leftovers would destroy: one at the path of a staged
+// delete, which Git may ignore, one in a directory that a file would replace, and one that a directory would replace.
+func (c *Copy) ListRestoreObstacles(leftovers []Change) ([]string, error) {
+	isLeftover := map[string]bool{}
+	for _, leftover := range leftovers {
+		isLeftover[leftover.Path] = isLeftover[leftover.Path] || !leftover.isStagedDelete
+	}
+	var obstacles []string
+	for _, leftover := range leftovers {
+		if parent := c.GetWorktree().FindNonDirectoryParent(leftover.Path); parent != "" {
+			obstacles = append(obstacles, parent)
+		}
+		if _, err := c.GetWorktree().Lstat(leftover.Path); err != nil {
 			continue
 		}
-		err := s.workingCopy.visitChildren(directory, func(child File) error {
-			pair := children[child.Path]
-			pair[side], pair[1-side].Path = child, child.Path
-			children[child.Path] = pair
-			return nil
+		root := c.GetAbsolutePath(leftover.Path)
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				obstacles = append(obstacles, leftover.Path+filepath.ToSlash(strings.TrimPrefix(path, root)))
+			}
+			return err
 		})
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	for _, pair := range children {
-		if isCovered, err := s.compareEntries(pair[0], pair[1], match); !isCovered {
-			return false, err
-		}
-	}
-	return true, nil
+	obstacles = slices.DeleteFunc(obstacles, func(path string) bool { return isLeftover[path] })
+	return slices.Compact(slices.Sorted(slices.Values(obstacles))), nil
 }

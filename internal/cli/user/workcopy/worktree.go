@@ -30,8 +30,9 @@ type Change struct {
 	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree.
 	IsFlagged bool
 	// isUnstaged reports a file that differs from the index.
-	isUnstaged bool
-	isUnmerged bool
+	isUnstaged     bool
+	isUnmerged     bool
+	isStagedDelete bool
 }
 
 // ListChanges returns the uncommitted changes, including untracked files.
@@ -57,6 +58,7 @@ func readStatus(ctx context.Context, git gitcli.Runner, untrackedMode string) ([
 		changes = append(changes, Change{
 			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D", IsUntracked: state == "??",
 			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
+			isStagedDelete: state[0] == 'D',
 		})
 	}
 	return changes, err

@@ -7,13 +7,13 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// ReadCachedTrees returns the valid trees of the index extension TREE. A checkout fills
-// that cache, whereas staging a file invalidates each directory above it. It starts no process.
-func (w Worktree) ReadCachedTrees() (map[oid.ID]bool, error) {
+// ReadCachedRootTree returns the root of the index extension TREE, or zero if it is invalid.
+// A checkout fills that cache, whereas staging a file invalidates it. It starts no process.
+func (w Worktree) ReadCachedRootTree() (oid.ID, error) {
 	const extensionHeaderSize, idSize = 8, len(oid.ID{})
 	content, err := readOptionalFile(w.getStatePath("index"))
 	if err != nil || content == nil {
-		return nil, err
+		return oid.Zero, err
 	}
 	scanner := newIndexScanner(content)
 	for scanner.fields != nil {
@@ -24,20 +24,17 @@ func (w Worktree) ReadCachedTrees() (map[oid.ID]bool, error) {
 	for unread := scanner.unread; scanner.err == nil && len(unread) >= extensionHeaderSize+idSize; {
 		end := extensionHeaderSize + int(binary.BigEndian.Uint32(unread[4:]))
 		if end > len(unread) {
-			return nil, errInvalidIndex
+			return oid.Zero, errInvalidIndex
 		}
 		if string(unread[:4]) == "TREE" {
 			nodes = unread[extensionHeaderSize:end]
 		}
 		unread = unread[end:]
 	}
-	isCached := map[oid.ID]bool{}
-	// A node is "name\x00entryCount subtreeCount\n", and an id unless entryCount is negative.
-	for len(nodes) > 0 {
-		_, counts, _ := bytes.Cut(nodes, []byte{0})
-		if _, nodes, _ = bytes.Cut(counts, []byte{'\n'}); len(nodes) >= idSize && counts[0] != '-' {
-			isCached[oid.ID(nodes[:idSize])], nodes = true, nodes[idSize:]
-		}
+	// The first node is the root: "\x00entryCount subtreeCount\n", and an id unless entryCount is negative.
+	counts, rest, _ := bytes.Cut(nodes, []byte{'\n'})
+	if len(rest) < idSize || bytes.HasPrefix(counts, []byte("\x00-")) {
+		return oid.Zero, scanner.err
 	}
-	return isCached, scanner.err
+	return oid.ID(rest[:idSize]), scanner.err
 }
