@@ -11,6 +11,9 @@ The confirmation named only the questioned paths, and dropped the message and th
 **Fix.** The only evidence is now a valid cached root tree of another commit. The comparison of content is deleted. The confirmation repeats the
 user's submit, with the questioned paths that it selected.
 
+A random model run then showed that a finished checkout fills the cache too, around the staged changes that it preserves. The client's own
+checkouts now invalidate it in that case (`TestStagedChangeThatAnUpdateHasPreservedNeedsNoConfirmation`).
+
 **Rejected.** Cached subtrees would survive more staging, but `stash pop --index` and an aborted commit fill them too, and they need the comparison.
 
 **Tests.** `TestStagingThatUndoesTheBranchsFilesNeedsNoConfirmation`, `TestDeliberatelyStagedVersionsOfAnotherCommitNeedNoConfirmation`,

@@ -17,7 +17,7 @@ was no leftover, and the advised `git restore` failed where a directory had repl
 
 The first fix also inferred a switch from staged content, which [questioned and slowed plain use](bug-staged-changes-taken-for-a-switch.md).
 
-**Cost.** One more question if an aborted `git commit` or `git read-tree` leaves exactly another commit's tree in the index.
+**Cost.** One more question if an aborted `git commit`, or a stock checkout that preserves staged changes, leaves exactly another commit's tree in the index.
 
 **Left.** A change that is staged or committed before or after the interrupt erases the evidence, and older files with none missing or truncated count as edits:
 `TestKnownIssueSubmitPublishesAnInterruptedSwitchThatLooksLikeTheUsersWork`, `TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit`.

@@ -75,6 +75,22 @@ func TestDeliberatelyStagedVersionsOfAnotherCommitNeedNoConfirmation(t *testing.
 		"git checkout old -- "+harbor+" && git stash && git stash pop --index")
 }
 
+func TestStagedChangeThatAnUpdateHasPreservedNeedsNoConfirmation(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+	bob.CommitFile(notes, "newer notes\n")
+	bob.CommitFile("new.txt", "new\n")
+	bob.RunGit("push", "origin", "HEAD~:main", "HEAD:refs/heads/side")
+	alice.RunGit("fetch")
+	alice.RunGit("checkout", "origin/side", "--", "new.txt")
+	alice.runCausal("merge", "main")
+	alice.expectFile(notes, "newer notes\n")
+
+	alice.runCausal("submit", "-m", "Copy a file")
+
+	s.expectPushed("main", "new.txt", "new\n")
+}
+
 func TestStagingThatUndoesTheBranchsFilesNeedsNoConfirmation(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
 		alice := s.joinWithClone("alice", "a")

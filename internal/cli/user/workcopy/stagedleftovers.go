@@ -50,6 +50,19 @@ func (c *Copy) isIndexOfAnotherCommit(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
+// invalidateCachedRoot keeps the staged changes that a finished checkout of newHead has preserved
+// from satisfying isIndexOfAnotherCommit. A failure can only cause a needless question.
+func (c *Copy) invalidateCachedRoot(ctx context.Context, newHead oid.ID) {
+	if newHead.IsZero() {
+		return
+	}
+	indexTree, _ := c.GetWorktree().ReadCachedRootTree()
+	if headTree, err := c.GetTreeID(newHead); err == nil && !indexTree.IsZero() && indexTree != headTree {
+		// Removing a path invalidates the directories above it, even if the index lacks it.
+		_ = c.Git.Run(ctx, "update-index", "--force-remove", "--", ".causal-absent-"+indexTree.String())
+	}
+}
+
 // hasUncommittedOperation reports an operation that stages files on purpose, including "git cherry-pick --no-commit".
 func (c *Copy) hasUncommittedOperation() bool {
 	_, err := os.Stat(filepath.Join(c.gitDirectory, "MERGE_MSG"))

@@ -80,8 +80,11 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	if err := c.verifyCheckedOut(ctx, installer.source, files); err != nil {
 		return err
 	}
-	if err := c.installWrite(ctx, write, index, &installer, files); err != nil || len(installer.installed) == 0 {
+	if err := c.installWrite(ctx, write, index, &installer, files); err != nil {
 		return err
+	}
+	if c.invalidateCachedRoot(ctx, write.newHead); len(installer.installed) == 0 {
+		return nil
 	}
 	// Adding or removing a link changes the ctime, and commands such as "git reset --merge" then take the file for
 	// edited. If another program holds the index, the next "git status" refreshes it.
