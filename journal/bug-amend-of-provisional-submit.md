@@ -29,3 +29,13 @@ has gained. It needs only their parents, which the merge's search for a base vis
 **A fault of the first fix.** A push that had merged the two versions on purpose diverged too (`TestReplayLandsAMergeOfACommitWithItsAmend`).
 
 **Wrong guess.** The test first expected the notice from a fetch. A fetch that needs no pack has no channel for it.
+
+## An amend of the rebased copy
+
+**Found by** a model tester of the client. `git causal submit` moves the branch to the replica's rebased copy, so the amend has that copy's parent. The replay merged the two.
+
+**Cause.** Versions were searched only with the submitted parent.
+
+**Fix.** The search uses the stored commit's parent too. The notice told the user to delete the ref but printed only a merge, and now starts with that command.
+
+**Test.** `TestReplayDoesNotCombineARebasedSubmitWithTheAmendOfItsCopy`.

@@ -24,3 +24,6 @@ A proxy that uses HTTP/1.1 and adds no forwarding header is not detected, and ge
 **Still open** without setup: the trace, `TestKnownIssueStockFetchWithAnAuthorizationHeaderFailsBehindAProxyWithoutForwardingHeaders` and `TestKnownIssueLFSTransfersRunAskpassBehindAProxy`.
 A batch request does not show where git-lfs took its credentials from, so the first two need no header where the third needs one.
 A ticket in the link was rejected by reading: git-lfs then adds no `Authorization`, and loops behind a proxy that requires it, as it did with `authenticated: true`.
+
+**Cost,** measured by a model tester of the client. With `lfs.cachecredentials=false`, 150 downloads in a clone with `setup` run the credential helper 155 times instead of 2.
+Two remedies were rejected by reading. Returning the header to such a clone puts its token in traces again. Overriding the setting in `setup` applies to every remote, against the user's choice.

@@ -2,6 +2,7 @@ package artist_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,4 +119,48 @@ func TestTwoUsersSubmitToABranchThatWasCreatedInTheirCutOffOffice(t *testing.T) 
 	require.Equal(t, "second", bob.RunGit("show", "origin/shared:bob.txt"))
 	require.Equal(t, "carol", bob.RunGit("show", "origin/shared:carol.txt"))
 	require.NotContains(t, bob.RunGit("ls-tree", "origin/shared"), "alice.txt")
+}
+
+func TestCutOffReplicaTakesASubmitOfABranchWhoseParentWasDeleted(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob := s.joinWithClone("bob", "c")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c parent")
+	bob.CommitFile("parent.txt", "parent\n")
+	bob.runCausal("submit")
+	bob.RunGit("switch", "-c", "child")
+	bob.CommitFile("child.txt", "child\n")
+	s.Clone("alice", "c", "--branch", "parent").Run("sh", "-c", "git push origin HEAD:release && git push origin :parent")
+	s.cutOffOfficeC(bob)
+
+	require.Contains(t, bob.runCausal("submit"), "provisional")
+
+	s.reconnectOfficeC()
+	s.expectReleaseScope("child")
+}
+
+func TestSubmitInACutOffOfficeDoesNotUndoAForcedPush(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice := s.Clone("alice", "c")
+	alice.CommitFile("secret.txt", "secret\n")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/side")
+	bob := s.joinWithClone("bob", "c")
+	bob.RunGit("switch", "side")
+	alice.RunGit("push", "--force", "origin", "HEAD~1:side")
+	s.cutOffOfficeC(bob)
+	bob.CommitFile("first.txt", "first\n")
+
+	output, err := bob.TryRun("git", "causal", "submit")
+
+	require.Error(t, err)
+	_, advice, hasAdvice := strings.Cut(output, "submit only your later commits:  ")
+	require.True(t, hasAdvice, output)
+	advice, _, _ = strings.Cut(advice, "\n")
+	bob.Run("sh", "-c", advice)
+	bob.CommitFile("second.txt", "second\n")
+	bob.runCausal("submit")
+	s.reconnectOfficeC()
+	alice.RunGit("fetch")
+	require.Equal(t, "first.txt\nsecond.txt", alice.RunGit("diff", "--name-only", "origin/main", "origin/side"))
 }

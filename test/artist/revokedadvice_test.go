@@ -60,3 +60,29 @@ func TestAdviceOmitsARevokedCommitAndKeepsTheSubmittersEarlierOne(t *testing.T) 
 	clone.expectFile("later.txt", "later\n")
 	require.NoFileExists(t, clone.GetPath("revoked.txt"))
 }
+
+func TestRescueSavesAnEditOnARevokedCommitAndDoesNotAllowThatCommit(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob, carol := s.joinWithClone("bob", "c"), s.Clone("carol", "c")
+	s.cutOffOfficeC(bob)
+	admin := s.NewClient("admin", "a")
+	account, _, err := admin.GetUserAccount(t.Context(), "carol")
+	require.NoError(t, err)
+	for _, token := range account.Tokens {
+		_, err := admin.RevokeToken(t.Context(), "carol", token.ID)
+		require.NoError(t, err)
+	}
+	carol.CommitFile("revoked.txt", "revoked\n")
+	carol.RunGit("push")
+	bob.RunGit("pull")
+	bob.CommitFile(harbor, "harbor by bob")
+	s.reconnectOfficeC()
+	s.joinWithClone("alice", "c").edit(harbor, "harbor by alice")
+
+	bob.runCausal("rescue", harbor)
+
+	bob.RunExpectingFailure("without valid access", "git", "causal", "submit")
+	branch := bob.RunGit("for-each-ref", "--format=%(refname:lstrip=3)", "refs/remotes/origin/rescue")
+	artist{s.Clone("alice", "c", "--branch", branch), t}.expectFile(harbor, "harbor by bob")
+}

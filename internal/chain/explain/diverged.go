@@ -2,8 +2,15 @@ package explain
 
 import (
 	"fmt"
+	"strings"
 
 	"causal.example/causal/api"
+)
+
+// Suffixes of the values of api.DivergedRef.Cause that need their own advice.
+const (
+	unauthorizedCauseSuffix = "pushed provisionally without valid access."
+	supersededCauseSuffix   = "It is the newer one, so a merge brings back what your amend removed."
 )
 
 // DescribeDiverged tells its author how to land a provisional push that could not
@@ -13,6 +20,9 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	advice := "On that branch, merge them:  " + pull + " %[4]s %[3]s && " + pull + " %[4]s %[5]s\n" +
 		"Then push and dismiss this:  git push --atomic %[4]s %[5]s :%[3]s"
 	switch {
+	case strings.HasSuffix(diverged.Cause, unauthorizedCauseSuffix):
+		advice = "Push them again from a clone that has them. The refusal names the rebase that omits that commit.\n" +
+			"Once yours have landed, dismiss this:  git push %[4]s :%[3]s"
 	case diverged.IsRewritten && diverged.BaseRevision != "":
 		advice = "Do not merge them: that could bring back commits that were removed from the branch.\n" +
 			"Rebase them:  git fetch %[4]s %[5]s %[3]s && git rebase --onto %[4]s/%[5]s %.12[7]s %.12[6]s\n" +
@@ -22,6 +32,8 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 		advice = "To keep them, push them to a new branch, which dismisses this:  " +
 			"git fetch %[4]s %[3]s && git push --atomic %[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
 			"Or discard them with git push %[4]s :%[3]s"
+	case strings.HasSuffix(diverged.Cause, supersededCauseSuffix):
+		advice = "If the amend replaces this whole push, discard it:  git push %[4]s :%[3]s\nOtherwise keep both versions. " + advice
 	}
 	return fmt.Sprintf("Your provisional push to %[1]s diverged and is not on the branch. %[2]s\nIts commits are kept at %[3]s\n"+advice,
 		FormatName(diverged.Branch), diverged.Cause, diverged.Ref, QuotePaths(remoteName), QuotePaths(diverged.Branch),

@@ -61,7 +61,7 @@ func newAmendRefusal(path, branch string, advice ...string) *api.Refusal {
 // RefuseAmendedReplay is the cause of a provisional push that diverges, because its commit pushedRevision and landedRevision
 // are versions of one commit. isPushedNewer reports that pushedRevision is the amend.
 func RefuseAmendedReplay(pushedRevision, landedRevision string, isPushedNewer bool) error {
-	advice := "It is the newer one, so a merge brings back what your amend removed. If it replaces this whole push, only delete the ref below."
+	advice := supersededCauseSuffix
 	if isPushedNewer {
 		advice = "It is the older one, so after a merge, undo what your amend removed in a new commit."
 	}
@@ -96,7 +96,7 @@ func RefuseUnauthorizedCommit(diverged api.DivergedRef, revision, branch, baseRe
 	if len(omittedAncestors) > 0 {
 		warning = "\nThat also omits these earlier commits. Restore yours with git cherry-pick: " + FormatList(omittedAncestors)
 	}
-	return api.Refusef(api.CodeForbidden, "This push includes commit %.12s, which %s pushed provisionally without valid access.\n"+
+	return api.Refusef(api.CodeForbidden, "This push includes commit %.12s, which %s "+unauthorizedCauseSuffix+"\n"+
 		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s%s",
 		revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
 }

@@ -31,6 +31,14 @@ func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
 		if err != nil {
 			return err
 		}
+		// The user may have amended the rebased copy, to which "git causal submit" moves the branch.
+		if pushed.Parents[0] != stored.Parents[0] {
+			copyVersions, err := r.listLandedVersions(stored)
+			if err != nil {
+				return err
+			}
+			versions = append(versions, copyVersions...)
+		}
 		for _, versionID := range versions {
 			version, err := r.git.ReadCommit(versionID)
 			if err != nil {

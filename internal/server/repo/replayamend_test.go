@@ -90,3 +90,26 @@ func TestReplayLandsAMergeOfACommitWithItsAmend(t *testing.T) {
 	bob.RunGit("fetch")
 	require.Contains(t, bob.RunGit("ls-tree", "origin/main"), "amended.txt")
 }
+
+func TestReplayDoesNotCombineARebasedSubmitWithTheAmendOfItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "c"), repository.Clone("bob", "c")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	cutOffReplicaC(cluster)
+	bob.CommitFile("removed.txt", "removed\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	bob.Run("sh", "-c", "git fetch && git reset --hard origin/main && git rm removed.txt && echo amended > amended.txt && git add amended.txt")
+	amendCommit(bob, "--no-edit")
+	bob.RunGit("push", repository.GetURL("a"), "HEAD:refs/for/main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("fetch")
+	require.NotContains(t, bob.RunGit("ls-tree", "origin/main"), "removed.txt")
+	bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])
+	require.NotContains(t, bob.RunGit("ls-remote", "origin"), "refs/diverged/")
+	require.NoFileExists(t, bob.GetPath("removed.txt"))
+}

@@ -265,3 +265,48 @@ func healAndWaitForEmptyJournal(t *testing.T, cluster *testcluster.Cluster) {
 	cluster.WaitForReplicas("c")
 	testcluster.WaitUntil(t, "replica c has replayed its journal", func() bool { return len(listJournalEntries(t, cluster)) == 0 })
 }
+
+func TestRevokedCherryPickDoesNotBlockItsOriginal(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	bob.RunGit("switch", "-c", "side")
+	original := bob.CommitFile("fix.txt", "fix\n")
+	bob.RunGit("push", "origin", "side")
+	carol := repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	revokeTokens(t, repository, "a", "carol")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.RunGit("cherry-pick", original)
+	pushProvisionally(t, carol, "main")
+	bob.RunGit("fetch", "origin", "main")
+	picked := bob.GetRevision("FETCH_HEAD")
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunExpectingFailure("without valid access", "git", "push", "origin", picked+":refs/heads/topic")
+	bob.Run("sh", "-c", "git fetch && git rebase origin/main && git push origin HEAD:main")
+
+	require.Equal(t, "fix", bob.RunGit("show", "origin/main:fix.txt"))
+}
+
+func TestNoticeOfAPushOnARevokedCommitLeadsToARebaseThatOmitsIt(t *testing.T) {
+	t.Parallel()
+	cluster, bob := pullRevokedPush(t)
+	pushProvisionally(t, bob, "HEAD:refs/heads/side")
+	healAndWaitForEmptyJournal(t, cluster)
+	advice := "git fetch origin main && git rebase --onto origin/main " + bob.GetRevision("HEAD~1")[:12]
+
+	output, err := bob.TryRun("git", "push", "origin", "HEAD:refs/heads/side")
+
+	require.Error(t, err)
+	require.Contains(t, output, advice)
+	require.NotContains(t, output, "git pull")
+	_, dismissal, _ := strings.Cut(output, "dismiss this:  ")
+	dismissal, _, _ = strings.Cut(dismissal, "\n")
+	bob.Run("sh", "-c", advice+" && git push origin HEAD:refs/heads/side && "+dismissal)
+	require.Equal(t, "bob", bob.RunGit("show", "origin/side:bob.txt"))
+	require.NotContains(t, bob.RunGit("ls-tree", "origin/side"), "revoked")
+	require.Equal(t, 1, strings.Count(bob.RunGit("ls-remote", "origin"), "refs/diverged/"))
+}

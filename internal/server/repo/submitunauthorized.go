@@ -23,6 +23,7 @@ func (s *session) getUnauthorizedKey(commit *object.Commit) state.Key[state.Unau
 }
 
 // recordUnauthorizedCommits records the commits of update that no branch has accepted and that have the committer of its tip.
+// One with another author is recorded by its id, since it shares getUnauthorizedKey with that author's own commit.
 func (s *session) recordUnauthorizedCommits(update pushjournal.Update, diverged api.DivergedRef, workspace *gitstore.Incoming) error {
 	rules, objects, err := s.openRules(workspace)
 	if err != nil {
@@ -46,10 +47,15 @@ func (s *session) recordUnauthorizedCommits(update pushjournal.Update, diverged 
 		if err != nil {
 			return err
 		}
-		if commit.Committer.Email == tip.Committer.Email {
-			s.getUnauthorizedKey(commit).Put(s.txn, state.UnauthorizedCommit{Commit: id, Diverged: diverged})
-			s.keys.UnauthorizedCommitMarker().Put(s.txn, state.Marker{})
+		if commit.Committer.Email != tip.Committer.Email {
+			continue
 		}
+		key := s.getUnauthorizedKey(commit)
+		if commit.Author.Email != commit.Committer.Email {
+			key = s.keys.UnauthorizedCommit(id.String())
+		}
+		key.Put(s.txn, state.UnauthorizedCommit{Commit: id, Diverged: diverged})
+		s.keys.UnauthorizedCommitMarker().Put(s.txn, state.Marker{})
 	}
 	return nil
 }
@@ -83,13 +89,20 @@ func (h *history) refuseUnauthorizedCommits(rules chain.Rules, source *gitstore.
 	if _, exists := h.keys.UnauthorizedCommitMarker().Get(h.reader); !exists {
 		return nil
 	}
+	isRescue := slices.ContainsFunc(chain.ListRescuePrefixes(h.request.Caller.Name), func(prefix string) bool {
+		return strings.HasPrefix(refName, getBranchRef(prefix))
+	})
 	for _, id := range slices.Backward(unlanded) {
 		commit, err := source.ReadCommit(id)
 		if err != nil {
 			return err
 		}
-		record, exists := h.getUnauthorizedKey(commit).Get(h.reader)
-		if !exists || record.Diverged.Author == h.request.Caller.Name {
+		record, exists := h.keys.UnauthorizedCommit(id.String()).Get(h.reader)
+		if !exists {
+			record, exists = h.getUnauthorizedKey(commit).Get(h.reader)
+		}
+		// A rescue saves copies of all unpushed commits. The original stays refused.
+		if !exists || record.Diverged.Author == h.request.Caller.Name || (isRescue && id != record.Commit) {
 			continue
 		}
 		_, isKept := h.keys.Ref(record.Diverged.Ref).Get(h.reader)

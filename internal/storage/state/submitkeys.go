@@ -28,7 +28,7 @@ type UnauthorizedCommit struct {
 	Diverged api.DivergedRef `cbor:"2,keyasint"`
 }
 
-// UnauthorizedCommit names the record for identity, which is a text of the fields that a rebase keeps.
+// UnauthorizedCommit names the record for identity, which is a commit id, or a text of the fields that a rebase keeps.
 func (r RepositoryKeys) UnauthorizedCommit(identity string) Key[UnauthorizedCommit] {
 	hash := sha256.Sum256([]byte(identity))
 	return Key[UnauthorizedCommit]{joinKey(tableSubmitted, string(r), "unauthorized") + string(hash[:])}

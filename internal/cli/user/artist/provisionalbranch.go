@@ -33,7 +33,7 @@ func (s *Session) fetchTipIfListed(ctx context.Context, name string) (tip oid.ID
 }
 
 // findParentScope returns the scope that a registration would give the current branch, or "" if its history decides.
-// It refuses if the replica lacks a parent that this clone has fetched, which may be in another scope.
+// It refuses if the replica has never had a parent that this clone has fetched, which may be in another scope.
 func (s *Session) findParentScope(ctx context.Context) (string, error) {
 	name := s.workingCopy.Branch
 	parent, _, err := s.findPushedParent(ctx, name)
@@ -51,13 +51,28 @@ func (s *Session) findParentScope(ctx context.Context) (string, error) {
 	// A branch with a remote-tracking ref of its own has been pushed, so its scope is decided.
 	fetchedParent := parents[strings.LastIndexByte(parents, ' ')+1:]
 	if isPushed && fetchedParent != parent.Name && s.workingCopy.TrackingTip.IsZero() && s.fetchTipIfListed(ctx, fetchedParent).IsZero() {
-		return "", refuse(api.CodeNoQuorum, "This office's server cannot tell the scope of "+explain.FormatName(name)+
-			", because it has no branch "+explain.FormatName(fetchedParent)+". Submit again once it has reconnected.",
-			"If that branch was deleted, name the scope instead:  git push -o scope=NAME "+
-				shellescape.QuoteCommand([]string{"--set-upstream", s.workingCopy.Remote, name}))
+		if err := s.requireDeletedParent(ctx, fetchedParent); err != nil {
+			return "", err
+		}
 	}
 	if parent.Name == "" {
 		return "", nil
 	}
 	return parent.Scope, nil
+}
+
+// requireDeletedParent refuses unless the replica, which lacks the branch parent, once had this clone's tip of it there.
+func (s *Session) requireDeletedParent(ctx context.Context, parent string) error {
+	tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(parent))
+	if err != nil {
+		return err
+	}
+	if former, err := s.selectFormerCommits(ctx, parent, []oid.ID{tip}); err != nil || len(former) > 0 {
+		return err
+	}
+	name := s.workingCopy.Branch
+	return refuse(api.CodeNoQuorum, "This office's server cannot tell the scope of "+explain.FormatName(name)+
+		", because it has no branch "+explain.FormatName(parent)+". Submit again once it has reconnected.",
+		"If that branch was deleted, name the scope instead:  git push -o scope=NAME "+
+			shellescape.QuoteCommand([]string{"--set-upstream", s.workingCopy.Remote, name}))
 }

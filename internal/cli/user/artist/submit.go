@@ -249,10 +249,8 @@ func (s *Session) pushSubmission(
 	if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
 		return oid.Zero, explainOfflineSubmit(err, options)
 	}
-	if !isCutOff {
-		if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
-			return oid.Zero, explainOfflineSubmit(err, options)
-		}
+	if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
+		return oid.Zero, explainOfflineSubmit(err, options)
 	}
 	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
 		return oid.Zero, err
