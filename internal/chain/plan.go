@@ -32,7 +32,7 @@ type Push struct {
 type BranchUpdate struct {
 	Branch string
 	NewTip oid.ID
-	// ParentScope, unless it is empty, is the scope of a new branch whose fork point it has. A name pattern outranks it.
+	// ParentScope, unless it is empty, is the scope of a new branch whose fork point it has. A registration or a name pattern outranks it.
 	ParentScope string
 }
 

@@ -78,10 +78,10 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = trunkScope
 	case e.push.Scope != "":
 		plan.Scope = e.push.Scope
-	case joinsParent:
-		plan.Scope = update.ParentScope
 	case isRegistered:
 		plan.Scope = branch.Scope
+	case joinsParent:
+		plan.Scope = update.ParentScope
 	default:
 		if plan.Scope, err = e.matchScopePattern(update.Branch); err != nil || plan.Scope == "" {
 			return plan, err

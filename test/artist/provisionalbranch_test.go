@@ -164,3 +164,22 @@ func TestSubmitInACutOffOfficeDoesNotUndoAForcedPush(t *testing.T) {
 	alice.RunGit("fetch")
 	require.Equal(t, "first.txt\nsecond.txt", alice.RunGit("diff", "--name-only", "origin/main", "origin/side"))
 }
+
+func TestReplayKeepsTheScopeThatThePusherRegisteredAtTheMajority(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob := s.Clone("bob", "c")
+	bob.Run("sh", "-c", "git push -o scope=release origin HEAD:refs/heads/release && git switch -c hotfix")
+	s.cutOffOfficeC()
+	connected := artist{s.Clone("bob", "a", "--branch", "release"), t}
+	connected.runCausal("setup")
+	connected.RunGit("switch", "-c", "hotfix")
+	connected.runCausal("lock", harbor)
+	bob.CommitFile("fix.txt", "fix\n")
+	require.Contains(t, bob.RunGit("push", "origin", "hotfix"), "provisional")
+
+	s.reconnectOfficeC()
+
+	s.expectReleaseScope("hotfix")
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "hotfix"), bob.GetRevision("HEAD"))
+}

@@ -27,17 +27,9 @@ func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
 			index := slices.Index(commits, id)
 			pushedID, pushed.Parents = r.update.SubmittedCommits[index], []oid.ID{r.update.SubmittedParents[index]}
 		}
-		versions, err := r.listLandedVersions(&pushed)
+		versions, err := r.listVersionsOfEither(&pushed, stored)
 		if err != nil {
 			return err
-		}
-		// The user may have amended the rebased copy, to which "git causal submit" moves the branch.
-		if pushed.Parents[0] != stored.Parents[0] {
-			copyVersions, err := r.listLandedVersions(stored)
-			if err != nil {
-				return err
-			}
-			versions = append(versions, copyVersions...)
 		}
 		for _, versionID := range versions {
 			version, err := r.git.ReadCommit(versionID)
@@ -64,6 +56,16 @@ func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
 		}
 	}
 	return nil
+}
+
+// listVersionsOfEither is listLandedVersions for pushed and for its rebased copy stored, to which "git causal submit" moves the branch.
+func (r updateReplay) listVersionsOfEither(pushed, stored *object.Commit) ([]oid.ID, error) {
+	versions, err := r.listLandedVersions(pushed)
+	if err != nil || slices.Equal(pushed.Parents, stored.Parents) {
+		return versions, err
+	}
+	copyVersions, err := r.listLandedVersions(stored)
+	return append(versions, copyVersions...), err
 }
 
 // listLandedVersions returns the ancestors of tip that have the authorship of pushed, or are a submit's copy of such a commit.
