@@ -125,3 +125,15 @@ func TestExecutableBitOfAnAssetSurvivesAnotherBranchsEdit(t *testing.T) {
 		})
 	}
 }
+
+func TestSubmitOfAFileInADirectoryNeedsTheDeleteOfTheFileThatItReplaced(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.RunGit("rm", "--quiet", notes)
+	alice.WriteFile(notes+"/first.txt", "first\n")
+	alice.WriteFile("other.txt", "other\n")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Split the notes", notes+"/first.txt", "other.txt"))
+
+	s.expectPushed("main", notes+"/first.txt", "first\n")
+}

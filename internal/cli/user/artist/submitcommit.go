@@ -3,6 +3,7 @@ package artist
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +53,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
 		return err
 	}
+	if err := s.refuseReplacedFiles(options, changes, isSelected); err != nil {
+		return err
+	}
 	selectedPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isSelected(path) })
 	if err := s.refuseUnseenEdits(ctx, options, selectedPaths, oid.Zero); err != nil {
 		return err
@@ -95,6 +99,27 @@ func (s *Session) refuseHalfMove(
 	return refuse(CodeLocalEdits,
 		"These paths have half of a move, without "+describePaths(omitted)+". Nothing was committed.",
 		"Submit both halves:  "+options.formatCommitCommand())
+}
+
+// refuseReplacedFiles refuses paths in a directory that has replaced a file whose delete is not selected.
+// No commit can have both.
+func (s *Session) refuseReplacedFiles(options SubmitOptions, changes []workcopy.Change, isSelected func(path string) bool) error {
+	isSelectedDirectory := map[string]bool{}
+	for _, change := range changes {
+		for directory := path.Dir(change.Path); directory != "." && isSelected(change.Path); directory = path.Dir(directory) {
+			isSelectedDirectory[directory] = true
+		}
+	}
+	omitted := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool {
+		return !isSelectedDirectory[path] || isSelected(path)
+	})
+	if len(omitted) == 0 {
+		return nil
+	}
+	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.workingCopy.GetRelativePath))
+	return refuse(CodeLocalEdits,
+		"These paths need the delete of "+describePaths(omitted)+", which a directory has replaced. Nothing was committed.",
+		"Submit that with the whole directory:  "+options.formatCommitCommand())
 }
 
 // formatCommitCommand returns the command that repeats a submit that may not have committed yet.
