@@ -128,3 +128,61 @@ func TestKnownIssueResendOmitsAMissingTrunkCommitThatABranchHadMerged(t *testing
 	carol.runCausal("merge", "main")
 	carol.expectFile(harbor, "harbor v1")
 }
+
+func TestResendOfAllRepeatsALandingWithoutADraftThatTheCloneLacks(t *testing.T) {
+	t.Parallel()
+	for name, advanceTrunk := range map[string]func(s *studio){
+		"unchanged trunk": func(*studio) {},
+		"advanced trunk": func(s *studio) {
+			carol := s.joinWithClone("carol", "a")
+			carol.CommitFile("carol.txt", "carol\n")
+			carol.runCausal("submit")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob, restore := startStudioWithLostBranch(t)
+			bob.runCausal("merge", "props")
+			bob.runCausal("submit")
+			bob.edit(docks, "docks v1")
+			restore()
+			advanceTrunk(s)
+			require.Contains(t, bob.expectRefusal(exitLocalEdits, "resend"), "resend --all")
+			bob.CommitFile("later.txt", "later\n")
+			require.Contains(t, bob.expectRefusal(exitLocalEdits, "submit"), "git causal resend")
+
+			require.Contains(t, bob.runCausal("resend", "--all"), "Earlier versions of "+harbor)
+
+			bob.runCausal("submit")
+			bob.expectNothingToResend()
+			s.expectPushed("main", harbor, "harbor v1")
+			s.expectPushed("main", notes, "alice\n")
+			s.expectPushed("main", docks, "docks v1")
+			s.expectPushed("main", "later.txt", "later\n")
+			alice.runCausal("resend")
+			s.expectPushed("props", harbor, "harbor v1")
+		})
+	}
+}
+
+func TestResendRepeatsTheLandingOfABranchThatTheServerRebuilt(t *testing.T) {
+	s, restore := startStudioWithTeamBranch(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "team")
+	alice.CommitFile(notes, "alice\n")
+	alice.runCausal("submit")
+	bob.runCausal("merge", "team")
+	bob.runCausal("submit")
+	bob.edit(docks, "docks v1")
+	restore()
+	carol := s.joinWithClone("carol", "a")
+	carol.RunGit("switch", "team")
+	carol.CommitFile("carol.txt", "carol\n")
+	carol.runCausal("submit")
+	alice.runCausal("resend")
+
+	bob.runCausal("resend")
+
+	s.expectPushed("main", notes, "alice\n")
+	s.expectPushed("main", docks, "docks v1")
+	bob.expectNothingToResend()
+}

@@ -34,14 +34,19 @@ type missingWork struct {
 	// lacksOwnMerge reports a merge of the user's of which the branch has no copy.
 	lacksOwnMerge bool
 	isOwn         func(workcopy.CommitSummary) bool
+	// branchCommits are the branch's commits that Commit lacks, and that are no copy of one of commits.
+	branchCommits []workcopy.CommitSummary
+	// absentDrafts are the older versions in the commits to send whose blobs the clone lacks.
+	absentDrafts []workcopy.File
 }
 
-// classifyCommits sets w.own, w.foreign and w.lacksOwnMerge, given the branch's tip on the server, which may be zero.
+// classifyCommits sets w.own, w.foreign, w.lacksOwnMerge and w.branchCommits, given the branch's tip on the server, which may be zero.
 func (w *missingWork) classifyCommits(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID) error {
 	candidates := map[string][]oid.ID{}
+	var laterCommits []workcopy.CommitSummary
 	if !tip.IsZero() {
-		laterCommits, err := workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1)
-		if err != nil {
+		var err error
+		if laterCommits, err = workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1); err != nil {
 			return err
 		}
 		for _, commit := range slices.Backward(laterCommits) {
@@ -63,6 +68,9 @@ func (w *missingWork) classifyCommits(ctx context.Context, workingCopy *workcopy
 			w.foreign = append(w.foreign, commit)
 		}
 	}
+	w.branchCommits = slices.DeleteFunc(laterCommits, func(commit workcopy.CommitSummary) bool {
+		return !slices.Contains(candidates[commit.CopyKey], commit.ID)
+	})
 	return nil
 }
 

@@ -48,8 +48,8 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	s.uploadedCommit = oid.Zero // A repeated push may reach another replica.
 	result, err := s.pushUntilAdmitted(ctx, request)
 	if err != nil {
-		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
-			err.Error(), "Your work is unchanged, and it is safe to run the command again."))
+		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), s.refuseAbsentVersions(ctx, request.Commit), refuse(api.CodeOutcomeUnknown,
+			"The push did not finish, so it may or may not have arrived.", err.Error(), "Your work is unchanged, and it is safe to run the command again."))
 	}
 	if result.Reason != "" {
 		return oid.Zero, parseRefusedPush(result)

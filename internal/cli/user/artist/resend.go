@@ -183,6 +183,9 @@ func (r *resender) sendWork(
 	if err == nil {
 		tip, err = r.fetchBranch(ctx, branch)
 	}
+	if err == nil {
+		err = r.fetchSourceBranches(ctx, work)
+	}
 	if err == nil && tip.IsZero() {
 		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
 	}
@@ -219,8 +222,7 @@ func (r *resender) sendWork(
 	return result, branch, tip, explainResendConflict(err, work, omitted, r.options)
 }
 
-// selectResentCommits divides the commits of which tip has no copy. A commit whose
-// blobs this clone never downloaded is omitted: no replica could supply them.
+// selectResentCommits divides the commits of which tip has no copy or amend.
 func (r *resender) selectResentCommits(
 	ctx context.Context, work *missingWork, tip oid.ID,
 ) (sent, omitted []workcopy.CommitSummary, err error) {
@@ -230,7 +232,10 @@ func (r *resender) selectResentCommits(
 	if err := r.prefetchLandedBlobs(ctx, work); err != nil {
 		return nil, nil, err
 	}
-	isIncomplete, err := r.workingCopy.ListCommitsWithAbsentBlobs(ctx, work.Commit)
+	if err := r.omitAmendedCommits(ctx, work); err != nil {
+		return nil, nil, err
+	}
+	isIncomplete, err := r.findIncompleteCommits(ctx, work)
 	for _, commit := range slices.Concat(work.own, work.foreign) {
 		if r.options.Discards || isIncomplete[commit.ID] || (!work.isOwn(commit) && !r.options.IncludesOthers) {
 			omitted = append(omitted, commit)

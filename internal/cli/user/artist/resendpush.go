@@ -19,15 +19,28 @@ func (r *resender) pushMissingCommits(
 	sent, omitted []workcopy.CommitSummary, retractedVersions []workcopy.File,
 ) (oid.ID, error) {
 	isOmitted := findUnsentCommits(work.commits, sent)
+	commit := work.Commit
+	if len(work.absentDrafts) > 0 {
+		copies, err := r.workingCopy.CopyWithoutVersions(ctx, commit, work.absentDrafts)
+		if err != nil {
+			return tip, err
+		}
+		for original, copied := range copies {
+			if isOmitted[original] {
+				isOmitted[copied] = true
+			}
+		}
+		commit = cmp.Or(copies[commit], commit)
+	}
 	// The original commits are preferred. The server records which ones it
 	// rebuilds, so the later replay of a provisional push adds nothing.
 	if len(isOmitted) == 0 {
-		revision, err := r.pushAvailableVersions(ctx, branch, work, work.Commit, retractedVersions)
+		revision, err := r.pushAvailableVersions(ctx, branch, work, commit, retractedVersions)
 		if api.GetCode(err) != api.CodeRefMoved {
 			return revision, err
 		}
 	}
-	rebuilt, err := r.transplantCommits(ctx, branch, work.Commit, tip, isOmitted, omitted)
+	rebuilt, err := r.transplantCommits(ctx, branch, commit, tip, isOmitted, omitted)
 	if err == nil && branch.Tip != "" {
 		// Commits that another branch has are not copied, so they may need a merge.
 		rebuilt, err = r.integrate(ctx, branch.Scope, rebuilt, tip)
@@ -125,7 +138,7 @@ func (r *resender) pushAvailableVersions(
 	if err != nil {
 		return oid.Zero, err
 	}
-	lastPaths, olderPaths, err := r.splitVersions(commit, lostVersions)
+	lastPaths, olderPaths, err := r.splitVersions(commit, slices.Concat(lostVersions, work.absentDrafts))
 	if omitted := slices.Concat(lostVersions, retractedVersions); err == nil && len(omitted) > 0 {
 		commit, err = r.workingCopy.OmitVersions(ctx, commit, omitted)
 	}

@@ -19,12 +19,16 @@ type CommitSummary struct {
 	Subject        string
 	// CopyKey is the author, the author's time and the subject, which a rebase preserves.
 	CopyKey string
+	// Authorship is the author and the author's time, which an amend preserves.
+	Authorship string
+	// CommitTime is the committer's time, in Unix seconds.
+	CommitTime int64
 }
 
 // SummarizeCommits returns the ancestors of tips that are not ancestors of excluded,
 // newest first. A negative maxCount means no limit.
 func (c *Copy) SummarizeCommits(ctx context.Context, tips, excluded []oid.ID, maxCount int) ([]CommitSummary, error) {
-	const fieldCount = 6
+	const fieldCount = 7
 	if len(tips) == 0 {
 		return nil, nil
 	}
@@ -37,7 +41,7 @@ func (c *Copy) SummarizeCommits(ctx context.Context, tips, excluded []oid.ID, ma
 	}
 	output, err := c.Git.WithInput(input.String()).
 		Read(ctx, "log", "--stdin", "-z", "--no-show-signature", "--no-use-mailmap",
-			"--max-count="+strconv.Itoa(maxCount), "--format=%H%x00%P%x00%an%x00%ce%x00%s%x00%ae %at")
+			"--max-count="+strconv.Itoa(maxCount), "--format=%H%x00%P%x00%an%x00%ce%x00%s%x00%ae %at%x00%ct")
 	if err != nil {
 		return nil, err
 	}
@@ -47,9 +51,10 @@ func (c *Copy) SummarizeCommits(ctx context.Context, tips, excluded []oid.ID, ma
 		if err != nil || len(fields) < fieldCount {
 			return nil, err
 		}
+		commitTime, _ := strconv.ParseInt(fields[6], 10, 64) // Git prints nothing for a malformed time.
 		summaries = append(summaries, CommitSummary{
 			ID: ids[0], Parents: ids[1:], AuthorName: fields[2], CommitterEmail: fields[3], Subject: fields[4],
-			CopyKey: fields[5] + " " + fields[4],
+			CopyKey: fields[5] + " " + fields[4], Authorship: fields[5], CommitTime: commitTime,
 		})
 	}
 	return summaries, nil
@@ -63,9 +68,9 @@ func (c *Copy) GetCommitterEmail(ctx context.Context) (string, error) {
 	return email, err
 }
 
-// ListCommitsWithAbsentBlobs returns the unpushed ancestors of tip, other than merges,
-// that add a blob which this partial clone has not downloaded. It downloads nothing.
-func (c *Copy) ListCommitsWithAbsentBlobs(ctx context.Context, tip oid.ID) (map[oid.ID]bool, error) {
+// FindAbsentVersions maps the unpushed ancestors of tip, other than merges, to the versions
+// that they add and whose blobs this partial clone has not downloaded. It downloads nothing.
+func (c *Copy) FindAbsentVersions(ctx context.Context, tip oid.ID) (map[oid.ID][]File, error) {
 	output, err := c.Git.Read(
 		ctx,
 		"rev-list",
@@ -87,17 +92,19 @@ func (c *Copy) ListCommitsWithAbsentBlobs(ctx context.Context, tip oid.ID) (map[
 	if err != nil {
 		return nil, err
 	}
-	isIncomplete := map[oid.ID]bool{}
+	versionsByCommit := map[oid.ID][]File{}
 	for _, commit := range commits {
 		differences, err := c.DiffWithParent(ctx, commit)
 		if err != nil {
 			return nil, err
 		}
-		isIncomplete[commit] = slices.ContainsFunc(differences, func(difference Difference) bool {
-			return isAbsent[difference.New.ID.String()]
-		})
+		for _, difference := range differences {
+			if isAbsent[difference.New.ID.String()] {
+				versionsByCommit[commit] = append(versionsByCommit[commit], difference.New)
+			}
+		}
 	}
-	return isIncomplete, nil
+	return versionsByCommit, nil
 }
 
 // DiffWithParent returns the differences between commit and its first parent.

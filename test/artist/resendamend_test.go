@@ -1,0 +1,39 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestResendOmitsAProvisionalCommitWhoseAmendHasLanded(t *testing.T) {
+	t.Parallel()
+	for name, advanceTrunk := range map[string]func(bob artist){
+		"same parent": func(artist) {},
+		"rebased":     func(bob artist) { bob.edit(docks, "docks v1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, alice := startStudioWithCutOffClone(t)
+			alice.limitToReplica(s, "c")
+			alice.WriteFile("debug.txt", "debug\n")
+			alice.WriteFile(notes, "new\n")
+			alice.RunGit("add", ".")
+			alice.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "-m", "Add a note")
+			require.Contains(t, alice.runCausal("submit"), "provisional")
+			bob := s.join("bob", "a")
+			advanceTrunk(bob)
+			alice.RunGit("config", "--add", "causal.replica", s.cluster.GetReplica("a").URL)
+			alice.RunGit("rm", "debug.txt")
+			alice.RunGit("commit", "--amend", "--no-edit")
+			alice.runCausal("submit")
+
+			require.Contains(t, alice.runCausal("resend"), "has your newer version of it")
+
+			bob.RunGit("pull")
+			bob.expectFile(notes, "new\n")
+			require.Empty(t, bob.RunGit("ls-files", "debug.txt"))
+			require.Empty(t, alice.RunGit("ls-files", "debug.txt"))
+			require.Empty(t, alice.listKeptRefs())
+		})
+	}
+}
