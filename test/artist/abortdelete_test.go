@@ -46,3 +46,31 @@ func TestAbortKeepsAMoveOfAFileThatConflictsWithADelete(t *testing.T) {
 	require.Empty(t, bob.RunGit("ls-files", harbor))
 	bob.expectFile(destination, "harbor v1")
 }
+
+func TestAbortRemovesTheIncomingFilesThatGitPutInARenamedDirectory(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"conflict", "true", "false"} {
+		t.Run(setting, func(t *testing.T) {
+			s := startSingleReplicaStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.CommitFile("Old/kept.txt", "kept\n")
+			alice.runCausal("submit")
+			bob := s.joinWithClone("bob", "a")
+			bob.RunGit("config", "merge.directoryRenames", setting)
+			bob.RunGit("mv", "Old", "New")
+			bob.RunGit("commit", "-m", "Rename the directory")
+			bob.CommitFile(notes, "by bob\n")
+			alice.CommitFile("Old/added.txt", "added\n")
+			alice.CommitFile(notes, "by alice\n")
+			alice.runCausal("submit")
+			bob.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+			bob.WriteFile("New/own.txt", "own\n")
+			bob.RunGit("add", "New")
+
+			bob.runCausal("abort")
+
+			require.Equal(t, "A  New/own.txt", bob.RunGit("status", "--porcelain"))
+			require.Empty(t, bob.RunGit("stash", "list"))
+		})
+	}
+}

@@ -47,3 +47,22 @@ func TestSwitchWithMergeDoesNotPutAStaleEditOverANewerVersion(t *testing.T) {
 	bob.expectFile(harbor, "harbor v1")
 	require.Equal(t, "stale edit", bob.RunGit("cat-file", "--filters", ":3:"+harbor))
 }
+
+func TestMergeAdvisesTheRemovalOfADeletedStashConflict(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.CommitFile(notes, "by alice\n")
+	alice.runCausal("submit")
+	bob.CommitFile(notes, "by bob\n")
+	bob.CommitFile("draft.txt", "first\n")
+	bob.WriteFile("draft.txt", "second\n")
+	bob.RunGit("stash")
+	bob.RunGit("rm", "draft.txt")
+	bob.RunGit("commit", "-m", "Remove the draft")
+	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+	bob.Run("rm", "draft.txt")
+
+	advice := listCures(bob.expectRefusal(exitLocalEdits, "merge"))[0]
+
+	bob.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", advice)
+}

@@ -406,6 +406,19 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 	if err := s.refuseUnchosenPaths(ctx, blocked.Paths); err != nil {
 		return err
 	}
+	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil {
+		return err
+	}
+	// A commit of such a path has no change, and leaves its conflict in the index.
+	deletedConflicts := slices.DeleteFunc(slices.Clone(blocked.Paths), func(path string) bool {
+		conflict, isUnmerged := unmerged[path]
+		return !isUnmerged || !conflict.Ours.IsAbsent() || s.workingCopy.IsOnDisk(path)
+	})
+	if len(deletedConflicts) > 0 {
+		return refuse(CodeLocalEdits, "The conflict of the deleted "+summarizePaths(deletedConflicts)+" is not marked as resolved. Nothing was changed.",
+			"Mark it and merge again:  git add -- "+explain.QuotePathspecs(deletedConflicts...)+" && "+command)
+	}
 	selected := localFiles{}
 	for _, path := range blocked.Paths {
 		selected.add(path)

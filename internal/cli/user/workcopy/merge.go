@@ -56,10 +56,14 @@ type Merge struct {
 
 // mergeTrees returns Git's merge of two commits and the index records of its conflicts.
 func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, stages []string, err error) {
+	return runMergeTree(ctx, c.withLineDriver(), ours, theirs)
+}
+
+// runMergeTree is mergeTrees with the settings of git.
+func runMergeTree(ctx context.Context, git gitcli.Runner, ours, theirs oid.ID) (tree oid.ID, stages []string, err error) {
 	var output string
 	for attempt := 0; attempt < maxMergeAttempts && output == ""; attempt++ {
-		output, err = c.withLineDriver().Read(ctx,
-			"merge-tree", "--write-tree", "-z", "--no-messages", ours.String(), theirs.String())
+		output, err = git.Read(ctx, "merge-tree", "--write-tree", "-z", "--no-messages", ours.String(), theirs.String())
 	}
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {

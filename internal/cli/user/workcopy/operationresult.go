@@ -71,7 +71,8 @@ func (c *Copy) computeOperationResult(ctx context.Context) (result operationResu
 		return result, nil
 	}
 	// It fails for unrelated histories. With HEAD's tree, more files count as the user's edits, and none is lost.
-	merged, _, _ := c.mergeTrees(ctx, ours, theirs)
+	// The operation has applied the user's merge.directoryRenames, which mergeTrees overrides.
+	merged, _, _ := runMergeTree(ctx, c.Git.WithSetting("merge.lfs.driver", lineDriver), ours, theirs)
 	result.written, result.isPartial = cmp.Or(merged, headTree), merged.IsZero() || len(c.readStateIDs("MERGE_HEAD")) > 1
 	return result, nil
 }
