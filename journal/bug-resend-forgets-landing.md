@@ -10,7 +10,7 @@
 **Fix.** The check after a restore records such commits by branch. While one is missing, `resend` sends the user's earlier commits, refuses, and keeps the ref.
 Once any branch has it, it counts as the user's own.
 
-**Cost.** If her branch comes back as copies, he needs `--all`. In a partial clone that never downloaded one of her versions, `--all` fails until she has resent it.
+**Cost.** If her branch comes back as copies, he needs `--all`. In a partial clone, `--all` [omits her drafts](bug-resend-all-lacks-draft.md) that it never downloaded.
 
 **Failed attempts.** Only refusing never ended, because a trunk's commit stays missing until the trunk has it. Then her draft was still omitted, since his partial clone lacked its blob.
 Taking every ancestor of a recorded tip for landed blamed a rebased submit for the commits below it.

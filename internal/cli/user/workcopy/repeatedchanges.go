@@ -85,7 +85,58 @@ func (c *Copy) AddIncomingRevertConflicts(ctx context.Context, merge *Merge) err
 	if merge.Base.IsZero() || merge.Base == merge.Ours {
 		return nil
 	}
-	return c.mergeRepeatedChanges(ctx, merge, merge.Theirs, nil, func(oid.ID) (bool, error) { return false, nil })
+	if err := c.mergeRepeatedChanges(ctx, merge, merge.Theirs, nil, matchNoCommits); err != nil {
+		return err
+	}
+	return c.addBaseConflicts(ctx, merge)
+}
+
+func matchNoCommits(oid.ID) (bool, error) { return false, nil }
+
+// addBaseConflicts adds a conflict for each file that is ambiguous between two merge bases, and that the sides
+// have only merged, with different results. Git's virtual base has no conflict there, so one side would win silently.
+func (c *Copy) addBaseConflicts(ctx context.Context, merge *Merge) error {
+	bases, err := readIDs(ctx, c.Git, "merge-base", "--all", merge.Ours.String(), merge.Theirs.String())
+	if err != nil || len(bases) != 2 {
+		return err
+	}
+	paths, diffError := c.ListDifferentPaths(ctx, merge.Ours, merge.Theirs)
+	ourChanges, oursError := c.listFileChanges(ctx, merge.Ours, merge.Theirs, 1)
+	theirChanges, theirsError := c.listFileChanges(ctx, merge.Theirs, merge.Ours, 1)
+	isConflict := MatchFiles(merge.Conflicts)
+	paths = slices.DeleteFunc(paths, func(path string) bool { return isConflict(path) || len(ourChanges[path])+len(theirChanges[path]) > 0 })
+	if err := cmp.Or(diffError, oursError, theirsError); err != nil || len(paths) == 0 {
+		return err
+	}
+	baseMerge, err := c.MergeCommits(ctx, bases[0], bases[1])
+	if err != nil || baseMerge.Base.IsZero() {
+		return nil //nolint:nilerr // Git cannot merge unrelated bases on their own, and they share no change.
+	}
+	var ambiguousPaths []string
+	for _, side := range bases {
+		sideMerge := baseMerge
+		if err := c.mergeRepeatedChanges(ctx, &sideMerge, side, nil, matchNoCommits); err != nil {
+			return err
+		}
+		ambiguousPaths = append(ambiguousPaths, sideMerge.ambiguousPaths...)
+	}
+	isAmbiguous := MatchFiles(ambiguousPaths)
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !isAmbiguous(path) })
+	files := make([]File, len(paths))
+	for index, path := range paths {
+		versions, err := c.LookUpVersions(path, merge.Ours, merge.Theirs)
+		if err == nil {
+			files[index], err = c.writeConflict(ctx, merge.Ours, versions[0], versions[1])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	tree, err := c.ReplaceFiles(ctx, merge.Tree, files)
+	if err != nil {
+		return err
+	}
+	return c.takeResults(ctx, merge, Merge{Tree: tree, Conflicts: paths}, slices.Clone(paths))
 }
 
 func (m Merge) getOtherSide(side oid.ID) oid.ID {
