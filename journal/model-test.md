@@ -317,3 +317,15 @@ Five of the reduced scripts were faults of the product, and two were faults of t
 | `rebased-move-of-a-file-that-the-trunk-deleted` | [Fixed](bug-merge-and-sync-advise-each-other.md) |
 | `take-above-a-stock-squash-of-half-a-move` | The oracle was wrong. The server refuses the squash as half a move, so the sync's replay must complete it. `isMoveCompleted` accepts only the removal of a recorded move's source, if an unpushed commit added the destination and that has all of the source's edits. The lock still does not name the removed path |
 | `confirmed-copy-beside-a-restore-of-its-version` | The oracle was wrong. It took a file that a restore overwrote with a copy's bytes for that copy. The file now keeps its identity if any working tree or tip has both |
+
+### Seeds from 4101000
+
+These failed on bd8f6af, with 120 steps.
+
+| Seed | Cause |
+|---|---|
+| 4101074 | [Fixed](bug-merge-bases-hide-kept-file.md) |
+| 4101082 | [Fixed](bug-merge-advice-deleted-conflict.md) |
+| 4101087 | [Fixed](bug-abort-keeps-relocated-files.md) |
+| 4101092 | [Open](bug-restores-revive-replaced-asset-twice.md) |
+| 4101095 | A false report of `undo-lost`. Both sides had the revert. The simulated user then put the line back on one side, by resolving a conflict of `git rebase` with both versions, and the merge keeps that. The oracle is unchanged |
