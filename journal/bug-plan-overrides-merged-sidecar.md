@@ -10,7 +10,7 @@
 
 **Found by a model tester of the fix.** A revert to exactly the link's version still counted as no change. It now conflicts if both sides have had a newer version.
 
-**Open.** A revert that the same branch follows with a move of the asset is dropped, because the client's correction follows one path.
+A revert that is followed by a move is [a bug of its own](bug-merge-drops-revert-of-a-renamed-file.md).
 
-**Tests.** `TestRevertOfASquashedSidecarToTheVersionOfItsLinkConflicts`, `TestKnownIssueMergeDropsTheRevertOfACarriedSidecarThatWasThenMoved`,
+**Tests.** `TestRevertOfASquashedSidecarToTheVersionOfItsLinkConflicts`,
 `TestMergeKeepsTheRevertOfASidecarAfterACrissCrossMerge`, `TestRevertOfASquashedSidecarConflicts`.

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -340,24 +338,4 @@ func TestEditOfASidecarFollowsAMoveThatTakesTwoCommits(t *testing.T) {
 		alice.runCure(alice.runCure(refusal))
 		s.expectPushed("main", pier+".meta", expectedSettings)
 	})
-}
-
-func TestKnownIssueMergeDropsTheRevertOfACarriedSidecarThatWasThenMoved(t *testing.T) {
-	_, alice, bob := joinWithSettings(t)
-	alice.RunGit("switch", "-c", "props")
-	alice.writeSettings(1, 1024)
-	alice.edit(harbor, "harbor v2")
-	bob.runCausal("lock", "--sync", harbor)
-	bob.runCausal("submit", "--land")
-	alice.submitSettings(0, 1024)
-	alice.RunGit("mv", harborMeta, pier+".meta")
-	alice.submitMove(harbor, pier)
-
-	output, err := bob.TryRun("git", "causal", "merge", "props")
-
-	if err != nil {
-		require.Contains(t, output, "text files have conflicts")
-	}
-	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(pier+".meta") == formatSettings(harborGUID, 0, 1024), output)
-	bob.expectFile(pier+".meta", formatSettings(harborGUID, 1, 1024))
 }

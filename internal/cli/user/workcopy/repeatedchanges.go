@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -34,16 +35,40 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 	isPicked := func(change fileChange) bool { return hasCopy[change.commit] }
 	filesByOutcome := map[seriesOutcome][]File{}
 	isCorrected := MatchFiles(merge.Corrected)
+	isSkipped := func(path string) bool { return side != merge.Ours && isCorrected(path) }
+	var removedPaths []string
 	for path, changes := range changesByPath {
 		changes = slices.DeleteFunc(changes, func(change fileChange) bool { return slices.Contains(merge.copiedCommits, change.commit) })
-		if len(changes) < 2 || (side != merge.Ours && isCorrected(path)) {
+		if changesByPath[path] = changes; len(changes) < 2 || isSkipped(path) {
 			continue
 		}
-		file, outcome, err := c.mergeFileSeries(ctx, *merge, side, changes, isPicked, isOwn)
+		versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), side, merge.getOtherSide(side))
+		if err != nil {
+			return err
+		}
+		if !versions[0].IsAbsent() && versions[0] != versions[2] && slices.ContainsFunc(versions, File.IsAbsent) {
+			removedPaths = append(removedPaths, path)
+		}
+		file, outcome, err := c.mergeFileSeries(ctx, *merge, side, changes, versions, isPicked, isOwn)
 		if err != nil {
 			return err
 		}
 		filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
+	}
+	renamedSeries, err := c.listRenamedSeries(ctx, *merge, side, removedPaths, changesByPath)
+	if err != nil {
+		return err
+	}
+	isDecided := MatchFiles(listFilePaths(slices.Concat(filesByOutcome[seriesConflicts], filesByOutcome[seriesMerged], filesByOutcome[seriesSharesVersion])))
+	maps.DeleteFunc(renamedSeries, func(path string, _ fileSeries) bool { return isDecided(path) || isSkipped(path) })
+	for _, series := range renamedSeries {
+		file, outcome, err := c.mergeFileSeries(ctx, *merge, side, series.changes, series.versions, isPicked, isOwn)
+		if err != nil {
+			return err
+		}
+		if outcome != seriesSharesVersion { // The base has no file at the destination that a shared version could replace.
+			filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
+		}
 	}
 	if conflicts := filesByOutcome[seriesConflicts]; side != merge.Ours && len(conflicts) > 0 {
 		if filesByOutcome[seriesConflicts], err = c.removeRenamedFiles(ctx, conflicts, merge.Base, merge.Ours); err != nil {
@@ -51,10 +76,7 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 		}
 	}
 	files := slices.Concat(filesByOutcome[seriesConflicts], filesByOutcome[seriesMerged])
-	paths := make([]string, len(files))
-	for index, file := range files {
-		paths[index] = file.Path
-	}
+	paths := listFilePaths(files)
 	merge.ambiguousPaths = paths[:len(filesByOutcome[seriesConflicts])]
 	tree, err := c.ReplaceFiles(ctx, merge.Tree, files)
 	if err == nil {
@@ -67,6 +89,77 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 		return err
 	}
 	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// fileSeries has the arguments of mergeFileSeries for one file.
+type fileSeries struct {
+	changes  []fileChange
+	versions []File
+}
+
+// listRenamedSeries returns, by destination, the series of each mergeable file of removedPaths
+// that a side has renamed and Git has merged without a conflict. All its versions have the destination's path.
+func (c *Copy) listRenamedSeries(
+	ctx context.Context, merge Merge, side oid.ID, removedPaths []string, changesByPath map[string][]fileChange,
+) (map[string]fileSeries, error) {
+	if len(removedPaths) == 0 {
+		return nil, nil
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, removedPaths)
+	isConflict := MatchFiles(merge.Conflicts)
+	removedPaths = slices.DeleteFunc(removedPaths, func(path string) bool { return isUnmergeable[path] || isConflict(path) })
+	if err != nil || len(removedPaths) == 0 {
+		return nil, err
+	}
+	base, other := cmp.Or(merge.copiesBase, merge.Base), merge.getOtherSide(side)
+	sideDestinations, sideError := c.findRenames(ctx, base, side)
+	otherDestinations, otherError := c.findRenames(ctx, base, other)
+	if err := cmp.Or(sideError, otherError); err != nil {
+		return nil, err
+	}
+	seriesByPath := map[string]fileSeries{}
+	for _, source := range removedPaths {
+		destination := cmp.Or(sideDestinations[source], otherDestinations[source])
+		if destination == "" || isConflict(destination) {
+			continue
+		}
+		baseFile, baseError := c.LookUpFile(base, source)
+		sideFile, sideError := c.LookUpFile(side, cmp.Or(sideDestinations[source], source))
+		otherFile, otherError := c.LookUpFile(other, cmp.Or(otherDestinations[source], source))
+		result, resultError := c.LookUpInTree(merge.Tree, destination)
+		if err := cmp.Or(baseError, sideError, otherError, resultError); err != nil {
+			return nil, err
+		}
+		versions := []File{baseFile, sideFile, otherFile}
+		// Git also takes the similar sidecars of two assets for a rename.
+		isOtherFile := func(file File) bool { return file.IsAbsent() || c.ReadGUID(ctx, file) != c.ReadGUID(ctx, result) }
+		if result.IsAbsent() || slices.ContainsFunc(versions, isOtherFile) {
+			continue
+		}
+		for index := range versions {
+			versions[index].Path = destination
+		}
+		if changes := joinChanges(versions[0], slices.Concat(changesByPath[source], changesByPath[sideDestinations[source]])); len(changes) > 1 {
+			seriesByPath[destination] = fileSeries{changes, versions}
+		}
+	}
+	return seriesByPath, nil
+}
+
+// joinChanges converts the changes of a file at several paths into edits at the path of base, its first version.
+func joinChanges(base File, changes []fileChange) []fileChange {
+	var edits []fileChange
+	previous := base
+	for _, change := range changes {
+		if change.Old.IsAbsent() {
+			change.Old = previous
+		}
+		change.Old.Path, change.New.Path = base.Path, base.Path
+		if !change.New.IsAbsent() && change.New != change.Old {
+			edits, previous = append(edits, change), change.New
+		}
+	}
+	return edits
 }
 
 // removeRenamedFiles removes those of files that tip has renamed since base. The source of a rename is no copy of a delete.
@@ -175,14 +268,14 @@ const (
 )
 
 // mergeFileSeries decides the file of changes, which side made. isPicked selects those of which the other side has a cherry-pick or the original.
+// versions are those of the base, side and the other side.
 func (c *Copy) mergeFileSeries(
-	ctx context.Context, merge Merge, side oid.ID, changes []fileChange, isPicked func(fileChange) bool, isOwn CommitFilter,
+	ctx context.Context, merge Merge, side oid.ID, changes []fileChange, versions []File, isPicked func(fileChange) bool, isOwn CommitFilter,
 ) (File, seriesOutcome, error) {
 	last := changes[len(changes)-1]
 	path := last.New.Path
-	versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), side, merge.getOtherSide(side))
-	if err != nil || versions[0] == versions[2] {
-		return File{}, seriesKeepsGitResult, err
+	if versions[0] == versions[2] {
+		return File{}, seriesKeepsGitResult, nil
 	}
 	series, other := selectSeries(changes, versions[0], versions[1]), versions[2]
 	intermediates := make([]File, len(series))
