@@ -105,3 +105,16 @@ func TestSubmitWithholdsAnUneditedCarryThatGitCallsModified(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreWritesTheContentOfAFileThatDownloadsExclude(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	revision := alice.edit(harbor, "harbor v1")
+	alice.edit(harbor, "harbor v2")
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("config", "lfs.fetchexclude", "*")
+
+	bob.runCausal("restore", "--overwrite", revision, harbor)
+
+	bob.expectFile(harbor, "harbor v1")
+}

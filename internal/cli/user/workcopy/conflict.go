@@ -63,6 +63,11 @@ func (c *Copy) ListUnmerged(ctx context.Context) (map[string]UnmergedFile, error
 // RestoreFiles gives the index and the working tree the entries that tree has for the paths of
 // replaced, and removes the paths that it lacks. It clears their conflicts.
 func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, replaced Inventory) error {
+	return c.restoreFilesWith(ctx, tree, replaced, func(git gitcli.Runner) gitcli.Runner { return git })
+}
+
+// restoreFilesWith is RestoreFiles with the runner that configureGit returns for the checkout.
+func (c *Copy) restoreFilesWith(ctx context.Context, tree oid.ID, replaced Inventory, configureGit func(gitcli.Runner) gitcli.Runner) error {
 	var absent []File
 	present := map[string]File{}
 	for _, path := range listFilePaths(replaced.ListWorkingFiles()) {
@@ -82,7 +87,7 @@ func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, replaced Inventory
 		if err := setIndexEntries(ctx, git, absent); err != nil {
 			return nil, err
 		}
-		return slices.AppendSeq(absent, maps.Values(present)), checkOutFiles(ctx, git, slices.Collect(maps.Values(present)))
+		return slices.AppendSeq(absent, maps.Values(present)), checkOutFiles(ctx, configureGit(git), slices.Collect(maps.Values(present)))
 	}})
 }
 

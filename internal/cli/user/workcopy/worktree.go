@@ -110,12 +110,13 @@ func (c *Copy) MakeWritable(paths []string) error {
 }
 
 // WriteFiles gives the index and the working tree the entries of files in place of replaced, and makes them writable.
+// It fails instead of writing a placeholder.
 func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory) error {
 	tree, err := c.ReplaceInCommit(ctx, c.Head, files)
 	if err != nil {
 		return err
 	}
-	if err := c.RestoreFiles(ctx, tree, replaced); err != nil {
+	if err := c.restoreFilesWith(ctx, tree, replaced, withSmudge); err != nil {
 		return err
 	}
 	return c.MakeWritable(listFilePaths(files))
