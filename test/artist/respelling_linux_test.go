@@ -72,3 +72,45 @@ func TestCarryDoesNotUndoARespelling(t *testing.T) {
 	require.NoDirExists(t, bob.GetPath("Maps"))
 	studio.expectPushed("main", respelledHarbor, "harbor v2")
 }
+
+func TestMergeAppliesARespellingToAnAssetWithALaterEdit(t *testing.T) {
+	const scene = "Maps/Town.unity"
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.CommitFile("Maps/.gitattributes", "*.unity lockable\n")
+	alice.edit(scene, seededNotes)
+	bob := studio.joinWithClone("bob", "a")
+	alice.RunGit("switch", "--create", "props")
+	alice.edit(scene, seededNotes+"v1\n")
+	bob.runCausal("lock", "--sync", scene)
+	bob.WriteFile(scene, seededNotes+"v1\nv2\n")
+	bob.runCausal("submit", "-m", "Edit the town")
+	alice.pushRespelledDirectory()
+
+	bob.runCausal("merge", "props")
+	bob.runCausal("submit")
+
+	require.Empty(t, bob.RunGit("ls-tree", "origin/main", "Maps"))
+	studio.expectPushed("main", "MAPS/Town.unity", seededNotes+"v1\nv2\n")
+}
+
+func TestSparseCheckoutFollowsARespellingOfItsDirectory(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, renamer string) {
+		alice := studio.join("alice", "a")
+		alice.edit(harbor, "harbor v1")
+		bob := studio.joinWithCloneOptions("bob", "--dir", "Maps")
+		if renamer == "alice" {
+			alice.pushRespelledDirectory()
+		} else {
+			alice.submitTextFile("first.txt")
+			bob.RunGit("mv", "--sparse", "Maps", "MAPS")
+			bob.runCausal("submit", "-m", "Change the letter case of a directory")
+		}
+
+		bob.submitTextFile("second.txt")
+
+		bob.RunGit("sparse-checkout", "reapply")
+		bob.expectFile(respelledHarbor, "harbor v1")
+		require.NoDirExists(studio.t, bob.GetPath("Maps"))
+	}, "alice", "bob")
+}

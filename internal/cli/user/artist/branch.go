@@ -249,6 +249,7 @@ func (s *Session) moveBranchOnto(ctx context.Context, target, base oid.ID) error
 }
 
 func (s *Session) updateWorkingCopy(ctx context.Context, target oid.ID, discarded workcopy.Inventory) error {
+	_ = s.workingCopy.KeepRespelledDirectories(ctx, s.workingCopy.Head, target) // After an error, "git causal download" can add them.
 	// A checkout downloads file contents.
 	s.downloadWithProgress(ctx, s.workingCopy.Head, target)
 	return s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranchDiscarding(ctx, target, discarded) })

@@ -262,6 +262,7 @@ func (s *Session) pushSubmission(
 	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
 		return oid.Zero, err
 	}
+	_ = s.workingCopy.KeepRespelledDirectories(ctx, s.base, submitted.commit) // After an error, "git causal download" can add them.
 	if err := s.refuseRecommittedCarries(ctx, submitted.local, options); err != nil {
 		return oid.Zero, err
 	}

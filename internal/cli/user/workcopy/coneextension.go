@@ -123,3 +123,38 @@ func (c *Copy) KeepNewDirectories(ctx context.Context, base oid.ID, addedPaths [
 	_ = c.CheckOutDirectories(ctx, newDirectories)
 	return nil
 }
+
+// KeepRespelledDirectories adds to a sparse checkout the spellings of its directories that target has and source lacks.
+// Otherwise a checkout of target would remove their files.
+func (c *Copy) KeepRespelledDirectories(ctx context.Context, source, target oid.ID) error {
+	if !c.IsSparse() || target == source {
+		return nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		return nil
+	}
+	oldRoot, oldError := c.GetTreeID(source)
+	newRoot, newError := c.GetTreeID(target)
+	if err := cmp.Or(err, oldError, newError); err != nil {
+		return err
+	}
+	var respelled []string
+	for _, directory := range cone {
+		oldEntries, oldError := c.findEntries(oldRoot, strings.TrimSuffix(directory, "/"))
+		newEntries, newError := c.findEntries(newRoot, strings.TrimSuffix(directory, "/"))
+		if err := cmp.Or(oldError, newError); err != nil {
+			return err
+		}
+		for _, entry := range newEntries {
+			isListed := slices.ContainsFunc(cone, func(listed string) bool { return strings.HasPrefix(entry.Path+"/", listed) })
+			if entry.Mode == object.ModeTree && !isListed && !slices.Contains(listFilePaths(oldEntries), entry.Path) {
+				respelled = append(respelled, entry.Path)
+			}
+		}
+	}
+	if len(respelled) == 0 {
+		return nil
+	}
+	return c.CheckOutDirectories(ctx, respelled)
+}

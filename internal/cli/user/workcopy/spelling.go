@@ -33,8 +33,8 @@ func (c *Copy) RespellPath(commit oid.ID, path string) (string, error) {
 	return path, nil
 }
 
-// ReplaceInMerge is ReplaceFiles for merge.Tree. Git keeps both spellings of a file that one side has respelled and
-// both have edited. The result has only the new spelling.
+// ReplaceInMerge is ReplaceFiles for merge.Tree. A file that one side has respelled gets only the new spelling,
+// whichever one it has in files. Git keeps both if both sides have edited it and it detects no rename.
 func (c *Copy) ReplaceInMerge(ctx context.Context, merge Merge, files []File) (oid.ID, error) {
 	files = slices.Clone(files)
 	var removals []File
@@ -54,9 +54,9 @@ func (c *Copy) ReplaceInMerge(ctx context.Context, merge Merge, files []File) (o
 	return c.ReplaceFiles(ctx, tree, files)
 }
 
-// findRespelling returns empty paths unless merge.Tree has two spellings of path, and each side has one.
+// findRespelling returns empty paths unless merge.Tree has one or two spellings of path, and each side has one.
 func (c *Copy) findRespelling(merge Merge, path string) (newPath, oldPath string, _ error) {
-	if matches, err := c.findEntries(merge.Tree, path); err != nil || len(matches) != 2 {
+	if matches, err := c.findEntries(merge.Tree, path); err != nil || len(matches) == 0 || len(matches) > 2 {
 		return "", "", err
 	}
 	var spellings []string
