@@ -13,3 +13,4 @@ concurrent waits see the earlier. Both can be refused if each sees the other.
 **Left.** A cycle is not found if one of its steps is a position in the queue of a free file, or if it spans scopes.
 
 **Test.** `TestWaitThatClosesACycleOfHoldersIsRefused`, which replaces the expected failure.
+The fault checker first accepted any such refusal, which a model reviewer called weaker. It now requires a lock of that user for which another has waited.

@@ -44,6 +44,7 @@ const (
 	RuleProvisionalKept  Rule = "P5 every provisional commit becomes reachable"
 	RuleQueueOrder       Rule = "Queue: nobody overtakes an earlier waiter"
 	RuleQueueReserves    Rule = "Queue: a free file is reserved only for a live waiter"
+	RuleQueueCycle       Rule = "Queue: only a holder for whom another user waits is refused for a cycle"
 	RuleAuditLog         Rule = "Audit log: each forced release and retract is there once"
 	RuleStatusCurrent    Rule = "Status: a follower that reports a majority is under 10 s behind"
 	RuleRestoreComplete  Rule = "Restore: the cluster is as it was during the backup"

@@ -26,6 +26,7 @@ func (s step) hasUnknownQueueEffect() bool {
 
 // checkQueues checks what follows from "first come, first served" whatever the order of concurrent requests.
 func checkQueues(report *Report, record *history.History, status *timeline) {
+	checkRefusedWaits(report, record)
 	visitFiles(record, func(key fileKey, steps []step) {
 		waiters, isAttempted := map[string]waiter{}, map[string]bool{}
 		for _, step := range steps {
@@ -44,6 +45,40 @@ func checkQueues(report *Report, record *history.History, status *timeline) {
 			}
 		}
 	})
+}
+
+// checkRefusedWaits requires the part of a cycle of holders that is visible for each poll that was refused for one.
+func checkRefusedWaits(report *Report, record *history.History) {
+	stepsByFile := groupByFile(record)
+	for key, steps := range stepsByFile {
+		for _, refusal := range steps {
+			if refusal.Kind != history.KindQueue || refusal.Code != api.CodeConflict {
+				continue
+			}
+			isBlocking := false
+			for _, otherSteps := range stepsByFile {
+				isBlocking = isBlocking || otherSteps[0].Scope == refusal.Scope && mayBlockWaiter(otherSteps, refusal)
+			}
+			report.require(RuleQueueCycle, isBlocking, "%v: nobody had waited for a live lock of the user before %v", key, describedOperation{refusal.Operation})
+		}
+	}
+}
+
+// mayBlockWaiter reports whether the user of refusal may have held the file of steps during it, and another user had polled its queue.
+func mayBlockWaiter(steps []step, refusal step) bool {
+	isOtherPoll := func(poll step) bool {
+		return poll.Kind == history.KindQueue && poll.User != refusal.User && poll.Start <= refusal.End
+	}
+	mayBeLive := func(grant step) bool {
+		if grant.Kind != history.KindLock || grant.User != refusal.User || grant.Start > refusal.End {
+			return false
+		}
+		return grant.IsUnknown() || grant.Code == history.Accepted && !slices.ContainsFunc(steps, func(release step) bool {
+			isAccepted := release.Kind == history.KindRelease && release.Code == history.Accepted
+			return isAccepted && release.file.LockID == grant.file.LockID && release.End < refusal.Start
+		})
+	}
+	return slices.ContainsFunc(steps, isOtherPoll) && slices.ContainsFunc(steps, mayBeLive)
 }
 
 // checkQueueOrder requires that a user gets neither the lock nor the turn while others wait who came first.

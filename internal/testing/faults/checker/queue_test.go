@@ -23,6 +23,13 @@ func newQueuedRefusal(options ...option) *history.Operation {
 	return newOperation(history.KindLock, "bob", history.File{Base: "v0", Code: api.CodeQueued}, append(options, withCode(api.CodeQueued))...)
 }
 
+// newRefusedWait is Bob's poll of another file, which is refused for a cycle of holders.
+func newRefusedWait() *history.Operation {
+	poll := newPoll("bob", 1, withCode(api.CodeConflict))
+	poll.Files[0].Path = "other-" + testPath
+	return poll
+}
+
 func TestQueueAllowsFairHistories(t *testing.T) {
 	for name, sequence := range map[string]operations{
 		"waiters are served in order": {
@@ -37,6 +44,7 @@ func TestQueueAllowsFairHistories(t *testing.T) {
 		"an abandoned poll removes the entry late": {newPoll("alice", 0, withUnknownOutcome), newPoll("alice", 0), newGrant("bob", "v0", "1")},
 		"an unknown poll joins late":               {newPoll("alice", 0, withUnknownOutcome), newLeave(), newQueuedRefusal(withInterval(60, 61))},
 		"the holder repeats the request":           {newGrant("bob", "v0", "1"), newPoll("alice", 1), newGrant("bob", "v0", "1")},
+		"a holder closes a cycle":                  {newGrant("bob", "v0", "1"), newPoll("alice", 1), newRefusedWait()},
 		"a replayed grant keeps a newer entry": {
 			newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"), newPoll("alice", 0), newGrant("alice", "v0", "1", withRequestID("x")), newQueuedRefusal(),
 		},
@@ -58,11 +66,13 @@ func TestQueueRefusesUnfairHistories(t *testing.T) {
 		"a renewed entry lapses": {
 			operations{newPoll("alice", 0), newPoll("alice", 0, withInterval(6, 7)), newGrant("bob", "v0", "1", withInterval(13, 13.5))}, RuleQueueOrder,
 		},
-		"nobody waits":                {operations{newQueuedRefusal()}, RuleQueueReserves},
-		"the only waiter is refused":  {operations{newPoll("bob", 0), newQueuedRefusal()}, RuleQueueReserves},
-		"an entry outlasts its leave": {operations{newPoll("alice", 0), newLeave(), newQueuedRefusal()}, RuleQueueReserves},
-		"an entry outlasts its grant": {operations{newPoll("alice", 0), newGrant("alice", "v0", "1"), newRelease("alice"), newQueuedRefusal()}, RuleQueueReserves},
-		"an entry outlasts its lease": {operations{newPoll("alice", 0), newQueuedRefusal(withInterval(17, 18))}, RuleQueueReserves},
+		"a cycle without a waiter":        {operations{newGrant("bob", "v0", "1"), newRefusedWait()}, RuleQueueCycle},
+		"a cycle through a released lock": {operations{newGrant("bob", "v0", "1"), newPoll("alice", 1), newRelease("bob"), newRefusedWait()}, RuleQueueCycle},
+		"nobody waits":                    {operations{newQueuedRefusal()}, RuleQueueReserves},
+		"the only waiter is refused":      {operations{newPoll("bob", 0), newQueuedRefusal()}, RuleQueueReserves},
+		"an entry outlasts its leave":     {operations{newPoll("alice", 0), newLeave(), newQueuedRefusal()}, RuleQueueReserves},
+		"an entry outlasts its grant":     {operations{newPoll("alice", 0), newGrant("alice", "v0", "1"), newRelease("alice"), newQueuedRefusal()}, RuleQueueReserves},
+		"an entry outlasts its lease":     {operations{newPoll("alice", 0), newQueuedRefusal(withInterval(17, 18))}, RuleQueueReserves},
 	} {
 		t.Run(name, func(t *testing.T) { requireViolations(t, newHistory(test.sequence...), test.expected) })
 	}
