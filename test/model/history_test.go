@@ -95,8 +95,9 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	conflicts := actor.listConflicts()
 	switch {
 	case len(conflicts) == 0 && actor.state.operation == "merge":
-		// The pre-merge-commit hook has stopped it, and the user keeps Git's result.
-		if !strings.Contains(finished.output, "this merge brings it back") {
+		// The pre-merge-commit hook has stopped it, or a conflict of Git's that leaves no unmerged path. The user keeps Git's result.
+		isRenameConflict := strings.Contains(finished.output, "CONFLICT (implicit dir rename)")
+		if !isRenameConflict && !strings.Contains(finished.output, "this merge brings it back") {
 			w.report(ruleNoAdvice, "the merge stopped without a conflict or a dropped undo")
 		}
 		return w.tryRun(actor, "git commit --quiet --no-edit")

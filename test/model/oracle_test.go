@@ -110,6 +110,9 @@ func (o *oracle) checkTransition(change transition) {
 			o.checkScope(branch)
 		}
 	}
+	if branch, isDelete := strings.CutPrefix(change.advice.command, "git branch -D "); isDelete && change.advice.label == "" {
+		o.recordDiscardedBranch(change.oldState.tips[branch])
+	}
 	isOwnDiscard := change.advice.label == "" && discardPattern.MatchString(change.advice.command)
 	if !isOwnDiscard && !change.isOwnAbort() {
 		o.checkConservation(change)
@@ -323,6 +326,16 @@ func (o *oracle) checkDivergence(branch, other string, ours, theirs version) {
 		asset, onlyOurs.listSorted(), branch, onlyTheirs.listSorted(), other)
 }
 
+// recordDiscardedBranch abandons the edits of a deleted local branch with the given tip that no other branch's history has.
+// A stash that is based on tip only delays their removal. Its own edits remain covered.
+func (o *oracle) recordDiscardedBranch(tip string) {
+	roots := slices.Collect(maps.Values(o.world.tips))
+	for _, current := range o.world.copies {
+		roots = slices.AppendSeq(append(roots, current.state.head), maps.Values(current.state.tips))
+	}
+	o.abandonedEdits.add(o.world.observer.listHistoryEdits(tip).subtract(o.world.observer.listHistoryEdits(roots...)))
+}
+
 // checkConservation covers the edits that no shared tip has yet.
 func (o *oracle) checkConservation(change transition) {
 	destroyed := change.oldEdits.subtract(o.world.listKeptEdits(), o.abandonedEdits)
@@ -370,7 +383,9 @@ func (o *oracle) checkSidecars(change transition) {
 	}
 	inputs = append(inputs, observer.readCommit(change.oldState.head).files)
 	outputs := map[string]snapshot{}
-	if change.actor.state.operation == "" {
+	// A squash stops at a conflict without an unfinished operation.
+	isSquashStopped := strings.Contains(change.advice.command, "--squash") && len(change.actor.listConflicts()) > 0
+	if change.actor.state.operation == "" && !isSquashStopped {
 		outputs["the working tree"] = o.resolveRestoredSidecars(change)
 	}
 	for _, branch := range sharedBranches {

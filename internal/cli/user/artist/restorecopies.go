@@ -82,9 +82,15 @@ func (t assetTracer) listPossibleCopies(
 ) ([]string, error) {
 	workingCopy := t.session.workingCopy
 	replaced, err := workingCopy.LookUpFile(workingCopy.Head, trace.path)
+	if err != nil {
+		return nil, err
+	}
+	// A commit that deletes one asset and adds a namesake looks like a move. If HEAD has that namesake, either may be the asset.
+	namesake, err := workingCopy.LookUpFile(workingCopy.Head, trace.version.Path)
+	hasNamesake := trace.hasNamesakeSource && trace.path != trace.version.Path && workingCopy.HasAsset(ctx, namesake)
 	isOwnContent := trace.isAncestor[replaced.ID] || trace.isOwnContent[formatID(replaced.ID)]
 	isOwnAsset := !trace.hasUnknownBase && !trace.isPathAmbiguous && isOwnContent && workingCopy.HasAsset(ctx, replaced)
-	if err != nil || isOwnAsset || !workingCopy.HasAsset(ctx, trace.version) {
+	if err != nil || (isOwnAsset && !hasNamesake) || !workingCopy.HasAsset(ctx, trace.version) {
 		return nil, err
 	}
 	startPaths := []string{trace.version.Path, trace.originPath}
@@ -107,6 +113,9 @@ func (t assetTracer) listPossibleCopies(
 		return nil, err
 	}
 	isRelated := graph.findRelatedContents(trace)
+	if hasNamesake {
+		isRelated[formatID(namesake.ID)] = true
+	}
 	var paths []string
 	for _, filePath := range graph.paths {
 		links := graph.links[filekey.FromPath(filePath)]

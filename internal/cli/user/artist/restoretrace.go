@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"strings"
 
@@ -29,6 +30,8 @@ type assetTrace struct {
 	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict or an ambiguous
 	// move, or took another asset's path.
 	hasUnknownBase bool
+	// hasNamesakeSource reports that the move to the path of version kept the file name, which may be its only evidence.
+	hasNamesakeSource bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
 	// isOwnContent has the contents that chains record for the asset, up to the link that the trace has reached.
@@ -291,6 +294,9 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	isFromConflict := strings.HasPrefix(commit.Message, conflictRescueSubject)
 	if err != nil {
 		return true, err
+	}
+	if filePath == trace.version.Path && source != "" && path.Base(source) == path.Base(filePath) {
+		trace.hasNamesakeSource = true
 	}
 	if source != "" && !isFromConflict {
 		isAmbiguous, err := t.session.workingCopy.IsAmbiguousMove(ctx, lastChange, source, filePath)
