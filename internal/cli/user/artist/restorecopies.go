@@ -85,12 +85,10 @@ func (t assetTracer) listPossibleCopies(
 	if err != nil {
 		return nil, err
 	}
-	// A commit that deletes one asset and adds a namesake looks like a move. If HEAD has that namesake, either may be the asset.
-	namesake, err := workingCopy.LookUpFile(workingCopy.Head, trace.version.Path)
-	hasNamesake := trace.hasNamesakeSource && trace.path != trace.version.Path && workingCopy.HasAsset(ctx, namesake)
+	namesake, err := t.findNamesake(ctx, trace)
 	isOwnContent := trace.isAncestor[replaced.ID] || trace.isOwnContent[formatID(replaced.ID)]
 	isOwnAsset := !trace.hasUnknownBase && !trace.isPathAmbiguous && isOwnContent && workingCopy.HasAsset(ctx, replaced)
-	if err != nil || (isOwnAsset && !hasNamesake) || !workingCopy.HasAsset(ctx, trace.version) {
+	if err != nil || (isOwnAsset && namesake.IsZero()) || !workingCopy.HasAsset(ctx, trace.version) {
 		return nil, err
 	}
 	startPaths := []string{trace.version.Path, trace.originPath}
@@ -113,9 +111,7 @@ func (t assetTracer) listPossibleCopies(
 		return nil, err
 	}
 	isRelated := graph.findRelatedContents(trace)
-	if hasNamesake {
-		isRelated[formatID(namesake.ID)] = true
-	}
+	isRelated[formatID(namesake)] = !namesake.IsZero()
 	var paths []string
 	for _, filePath := range graph.paths {
 		links := graph.links[filekey.FromPath(filePath)]
@@ -143,6 +139,20 @@ func (t assetTracer) listPossibleCopies(
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(paths))), nil
+}
+
+// findNamesake returns the content of the asset that HEAD has at the path of the version, if trace left that path by a
+// move that kept the file name, and otherwise zero. A commit that deletes one asset and adds a namesake looks like such a move.
+func (t assetTracer) findNamesake(ctx context.Context, trace assetTrace) (oid.ID, error) {
+	workingCopy := t.session.workingCopy
+	if !trace.hasNamesakeSource || trace.path == trace.version.Path {
+		return oid.Zero, nil
+	}
+	file, err := workingCopy.LookUpFile(workingCopy.Head, trace.version.Path)
+	if err != nil || !workingCopy.HasAsset(ctx, file) {
+		return oid.Zero, err
+	}
+	return file.ID, nil
 }
 
 // traceBlobSource finds the origin of the version in source, as far as its paths are unmergeable.
