@@ -1,0 +1,31 @@
+package artist_test
+
+import (
+	"testing"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestKnownIssueRestoreOfAStashConflictFollowsTheAssetThatReplacedIt(t *testing.T) {
+	const movedPath = "Maps/Moved.umap"
+	s := startSingleReplicaStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	bob.Run("chmod", "u+w", harbor)
+	bob.WriteFile(harbor, "harbor by bob")
+	bob.RunGit("stash")
+	alice.runCausal("lock", harbor, docks)
+	alice.RunGit("mv", "--force", docks, harbor)
+	alice.runCausal("submit", "-m", "Replace the harbor by the docks")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("mv", harbor, movedPath)
+	alice.runCausal("submit", "-m", "Move the docks")
+	docksContent := alice.ReadFile(movedPath)
+	bob.RunGit("pull")
+	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+	cures := listCures(bob.runCausal("rescue", harbor))
+
+	// Without --overwrite, it refuses and names the file that it would replace.
+	bob.Run("sh", "-c", cures[len(cures)-1]+" --overwrite")
+
+	testcluster.FailIfFixed(t, bob.ReadFile(movedPath) == docksContent, "the restore keeps the docks")
+}
