@@ -6,4 +6,6 @@
 
 **Fix.** `MergeMode` merges the bit from the merge base.
 
-**Test.** `TestExecutableBitOfAnAssetSurvivesAnotherBranchsEdit`.
+**Regression.** A model tester of the fix found that this undid a `chmod -x` after a squash. A bit that the other side has had and reverted no longer counts.
+
+**Tests.** `TestExecutableBitOfAnAssetSurvivesAnotherBranchsEdit`, `TestMergeAfterASquashAcceptsTheTrunksLaterChanges`.

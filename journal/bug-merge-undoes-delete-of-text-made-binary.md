@@ -8,4 +8,6 @@
 
 **Fix.** `isRemovedAsText`: if the merge base has the file as text outside the chain, the user chooses.
 
+**Regression.** It also asked if that side had squashed the delete and created the file again. `TestMergeAfterASquashAcceptsTheTrunksLaterChanges` covers that.
+
 **Test.** `TestMergeAsksAboutATextFileThatOneSideDeletedAndTheOtherMadeBinary`.

@@ -9,6 +9,7 @@
 **Fix.** No rename involves a path that the base and both sides have, so the plan leaves it alone. The client does not send the conflicts that it has added.
 
 **Found by a model tester of the fix.** A revert to exactly the link's version still counted as no change. It now conflicts if both sides have had a newer version.
+Reading each sidecar in each commit made a merge of 1,000 sidecars over 8,000 commits time out, and so did comparing the GUIDs of 2,000 moved ones in pairs. Both are indexed once per plan; no test measures that.
 
 A revert that is followed by a move is [a bug of its own](bug-merge-drops-revert-of-a-renamed-file.md).
 

@@ -83,7 +83,12 @@ func (p *mergePlanner) isRemovedAsText(file *mergedFile) (bool, error) {
 		return false, nil
 	}
 	isOpaque, err := p.History.IsOpaque(file.base.at.getContent())
-	return err == nil && !isOpaque, err
+	if err != nil || isOpaque {
+		return false, err
+	}
+	// A side that has the removal from a squash has created the file again.
+	versions, err := p.listVersionsSinceBase(edited.at.commit, file.key)
+	return err == nil && !slices.ContainsFunc(versions, snapshot.isAbsent), err
 }
 
 func (f *mergedFile) isAbsentInBaseAndOurs() bool {

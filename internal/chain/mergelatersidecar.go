@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -72,19 +73,15 @@ func (p *mergePlanner) sharesVersionAfterLink(sidecar *mergedFile, atLink snapsh
 // listVersionsAfterLink returns the other contents of sidecar in the commits of tip that both Base and atLink lack.
 func (p *mergePlanner) listVersionsAfterLink(tip oid.ID, sidecar *mergedFile, atLink snapshot) (orderedSet[oid.ID], error) {
 	var versions orderedSet[oid.ID]
-	commits, err := p.listCommitsSinceBase(tip)
+	changes, err := p.listVersionsSinceBase(tip, sidecar.key)
 	if err != nil {
 		return versions, err
 	}
-	for _, commit := range commits {
-		at, err := p.readSnapshot(commit, sidecar.key)
-		if err != nil {
-			return versions, err
-		}
+	for _, at := range changes {
 		if at.hasSameContent(atLink) || at.hasSameContent(sidecar.base.at) || versions.contains(at.getContent()) {
 			continue
 		}
-		isOlder, err := p.History.IsAncestor(commit, atLink.commit)
+		isOlder, err := p.History.IsAncestor(at.commit, atLink.commit)
 		if err != nil {
 			return versions, err
 		}
@@ -110,33 +107,23 @@ func (p *mergePlanner) hasTakenSidecar(tip oid.ID, sidecar *mergedFile, versions
 	if tip.IsZero() || len(versions) == 0 {
 		return false, nil
 	}
-	commits, err := p.listCommitsSinceBase(tip)
+	changes, err := p.listVersionsSinceBase(tip, sidecar.key)
 	if err != nil {
 		return false, err
 	}
-	for index, commit := range commits {
-		at, err := p.readSnapshot(commit, sidecar.key)
-		hasTaken := slices.ContainsFunc(versions, at.hasSameContent)
-		if err == nil && !hasTaken {
-			hasTaken, err = p.isMergingCarry(at, sidecar, versions)
-		}
-		if err != nil {
-			return false, err
-		}
-		if hasTaken {
-			// One squash usually has the versions of many sidecars, so the next search starts with it.
-			commits[0], commits[index] = commit, commits[0]
+	return containsMatch(changes, func(at snapshot) (bool, error) {
+		if slices.ContainsFunc(versions, at.hasSameContent) {
 			return true, nil
 		}
-	}
-	return false, nil
+		return p.isMergingCarry(at, sidecar, versions)
+	})
 }
 
-// isMergingCarry reports whether the commit of at carries the link of one of versions, without an edit, and changes
-// sidecar. A carry leaves a sidecar unchanged if it cannot merge it.
+// isMergingCarry reports whether the commit of at, which changes sidecar, carries the link of one of versions without
+// an edit. A carry leaves a sidecar unchanged if it cannot merge it.
 func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions []snapshot) (bool, error) {
 	commit, err := p.History.ReadCommit(at.commit)
-	if err != nil || len(commit.Parents) != 1 {
+	if err != nil {
 		return false, err
 	}
 	index := slices.IndexFunc(versions, func(version snapshot) bool { return slices.Contains(commit.CarriedRevisions, version.commit) })
@@ -144,21 +131,52 @@ func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions
 		return false, nil
 	}
 	owners, err := p.readSnapshots([]oid.ID{at.commit, versions[index].commit}, p.findOwner(sidecar).key)
-	if err != nil || !owners[0].hasSameContent(owners[1]) {
-		return false, err
-	}
-	previous, err := p.readSnapshot(commit.Parents[0], sidecar.key)
-	return !previous.hasSameContent(at), err
+	return err == nil && owners[0].hasSameContent(owners[1]), err
 }
 
-func (p *mergePlanner) listCommitsSinceBase(tip oid.ID) (_ []oid.ID, err error) {
-	if _, isListed := p.commitsSinceBase[tip]; !isListed {
-		p.commitsSinceBase[tip], err = p.listCommits(tip, func(commit oid.ID) (bool, error) {
+// listVersionsSinceBase returns the versions of key, one of Git's conflicts, that were made by the commits other than
+// merges that tip has and Base lacks. It reads each commit's changes once for all keys.
+func (p *mergePlanner) listVersionsSinceBase(tip oid.ID, key filekey.Key) ([]snapshot, error) {
+	if p.changesSinceBase[tip] == nil {
+		commits, err := p.listCommits(tip, func(commit oid.ID) (bool, error) {
 			if p.query.Base.IsZero() {
 				return false, nil
 			}
 			return p.History.IsAncestor(commit, p.query.Base)
 		})
+		if err != nil {
+			return nil, err
+		}
+		commitsByKey := map[filekey.Key][]oid.ID{}
+		for _, commit := range commits {
+			keys, err := p.listChangedConflicts(commit)
+			if err != nil {
+				return nil, err
+			}
+			for _, changed := range keys {
+				commitsByKey[changed] = append(commitsByKey[changed], commit)
+			}
+		}
+		p.changesSinceBase[tip] = commitsByKey
 	}
-	return p.commitsSinceBase[tip], err
+	return p.readSnapshots(p.changesSinceBase[tip][key], key)
+}
+
+// listChangedConflicts returns those of Git's conflicts that id changes, or none if it is a merge.
+func (p *mergePlanner) listChangedConflicts(id oid.ID) ([]filekey.Key, error) {
+	if keys, isKnown := p.changedConflicts[id]; isKnown {
+		return keys, nil
+	}
+	commit, err := p.History.ReadCommit(id)
+	var keys []filekey.Key
+	if err == nil && len(commit.Parents) == 1 {
+		err = p.History.Diff(commit.Parents[0], id, func(change Change) error {
+			if key := filekey.FromPath(change.Path); p.isGitConflict[key] {
+				keys = append(keys, key)
+			}
+			return nil
+		})
+	}
+	p.changedConflicts[id] = keys
+	return keys, err
 }

@@ -23,8 +23,10 @@ type mergePlanner struct {
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
 	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
-	// commitsSinceBase is the cache of listCommitsSinceBase.
-	commitsSinceBase map[oid.ID][]oid.ID
+	// These are the caches of listVersionsSinceBase, listChangedConflicts and findRemovedGUIDs.
+	changesSinceBase map[oid.ID]map[filekey.Key][]oid.ID
+	changedConflicts map[oid.ID][]filekey.Key
+	isRemovedGUID    map[removedGUID]bool
 }
 
 // mergedFile is one file of a merge.
@@ -59,7 +61,8 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
 		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys),
-		isOmitted: newKeySet(query.OmittedKeys), commitsSinceBase: map[oid.ID][]oid.ID{},
+		isOmitted:        newKeySet(query.OmittedKeys),
+		changesSinceBase: map[oid.ID]map[filekey.Key][]oid.ID{}, changedConflicts: map[oid.ID][]filekey.Key{},
 	}
 	for _, violation := range e.violations {
 		p.isRefused[filekey.FromPath(violation.Path)] = violation.Cause == CauseBehind

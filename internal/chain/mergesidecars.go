@@ -86,10 +86,29 @@ func (p *mergePlanner) hasEditOfSameGUID(sidecar *mergedFile) (bool, error) {
 	if !isAddedOnce || !CanHaveGUID(sidecar.path) || (added.hasSameContent(sidecar.result.at) && !p.isGitConflict[sidecar.key]) {
 		return false, nil
 	}
+	if err := p.findRemovedGUIDs(); err != nil {
+		return false, err
+	}
+	guid, err := p.History.ReadGUID(added.getContent())
+	return guid != "" && p.isRemovedGUID[removedGUID{guid, isOurs}], err
+}
+
+// removedGUID identifies a sidecar that one side has edited and the other, Ours if isByOurs, has removed.
+type removedGUID struct {
+	guid     string
+	isByOurs bool
+}
+
+// findRemovedGUIDs sets isRemovedGUID, once, from the sidecars whose edit Git has taken to another path.
+func (p *mergePlanner) findRemovedGUIDs() error {
+	if p.isRemovedGUID != nil {
+		return nil
+	}
+	p.isRemovedGUID = map[removedGUID]bool{}
 	for _, key := range p.keys.values {
 		source := p.files[key]
 		_, isDecided := selectChangedSide(source.base.at, source.ours.at, source.theirs.at)
-		isRemoved := source.ours.at.isAbsent() == isOurs && source.theirs.at.isAbsent() != isOurs
+		isRemoved := !source.base.at.isAbsent() && source.ours.at.isAbsent() != source.theirs.at.isAbsent()
 		if isDecided || !isRemoved || !source.isMergeable || !source.result.at.isAbsent() || !CanHaveGUID(source.path) {
 			continue
 		}
@@ -97,12 +116,13 @@ func (p *mergePlanner) hasEditOfSameGUID(sidecar *mergedFile) (bool, error) {
 		if owner := p.findOwner(source); owner != nil && owner.isKept() {
 			continue
 		}
-		identities, err := p.readIdentities(added, source.base.at)
-		if err != nil || identities[0].guid != "" && identities[0] == identities[1] {
-			return err == nil, err
+		guid, err := p.History.ReadGUID(source.base.at.getContent())
+		if err != nil {
+			return err
 		}
+		p.isRemovedGUID[removedGUID{guid, source.ours.at.isAbsent()}] = true
 	}
-	return false, nil
+	return nil
 }
 
 // isLandedSidecar reports whether a cherry-pick only repeats the version of sidecar that came with a link of its owner,

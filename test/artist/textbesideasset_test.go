@@ -137,3 +137,51 @@ func TestSubmitOfAFileInADirectoryNeedsTheDeleteOfTheFileThatItReplaced(t *testi
 
 	s.expectPushed("main", notes+"/first.txt", "first\n")
 }
+
+func TestMergeAfterASquashAcceptsTheTrunksLaterChanges(t *testing.T) {
+	t.Parallel()
+	editedNotes := strings.Replace(seededNotes, "one", "edited", 1)
+	for name, row := range map[string]struct{ onProps, onMain, verify func(user artist) }{
+		"a rename of an edited text file": {
+			func(alice artist) { alice.WriteFile(notes, editedNotes); alice.WriteFile("Maps/New.umap", "new v0") },
+			func(bob artist) {
+				bob.RunGit("mv", notes, "moved.txt")
+				bob.runCausal("lock", "Maps/New.umap")
+				bob.WriteFile("Maps/New.umap", "new v1")
+			},
+			func(alice artist) { alice.expectAbsent(notes); alice.expectFile("moved.txt", editedNotes) },
+		},
+		"a revert of the executable bit": {
+			func(alice artist) {
+				alice.runCausal("lock", harbor)
+				alice.WriteFile(harbor, "harbor v1")
+				alice.Run("chmod", "+x", harbor)
+			},
+			func(bob artist) {
+				bob.runCausal("lock", harbor)
+				bob.WriteFile(harbor, "harbor v2")
+				bob.Run("chmod", "-x", harbor)
+			},
+			func(alice artist) { require.Contains(alice.t, alice.RunGit("ls-tree", "HEAD", harbor), "100644") },
+		},
+		"a binary at the path of a deleted text file": {
+			func(alice artist) { alice.RunGit("rm", "--quiet", notes) },
+			func(bob artist) { bob.WriteFile(notes, "n\x00o\x00") },
+			func(alice artist) { alice.expectFile(notes, "n\x00o\x00") },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, bob := joinWithLockableText(t)
+			alice.RunGit("switch", "-c", "props")
+			row.onProps(alice)
+			alice.runCausal("submit", "-m", "Change props")
+			bob.runCure(bob.runCausal("merge", "--squash", "props"))
+			row.onMain(bob)
+			bob.runCausal("submit", "-m", "Change main")
+
+			alice.runCure(alice.runCausal("merge", "main"))
+
+			row.verify(alice)
+		})
+	}
+}

@@ -117,7 +117,7 @@ func (m sidecarMerge) mergeMode(ctx context.Context, owner *carry.File) error {
 	revision := m.plan.revisions[owner.Revision]
 	mergeBase, err := m.findMergeBase(ctx, revision)
 	if err == nil {
-		owner.File, err = m.workingCopy.MergeMode(owner.File, mergeBase, m.plan.parent, revision)
+		owner.File, err = m.workingCopy.MergeMode(ctx, owner.File, mergeBase, m.plan.parent, revision)
 	}
 	return err
 }

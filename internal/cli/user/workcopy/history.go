@@ -128,6 +128,10 @@ func (c *Copy) IsAncestor(ctx context.Context, ancestor, descendant oid.ID) (boo
 
 // HadContent reports whether a commit in base..tip gave path that content.
 func (c *Copy) HadContent(ctx context.Context, base, tip oid.ID, path string, content oid.ID) (bool, error) {
+	return c.hadVersion(ctx, base, tip, path, func(version File) bool { return version.ID == content })
+}
+
+func (c *Copy) hadVersion(ctx context.Context, base, tip oid.ID, path string, isMatch func(File) bool) (bool, error) {
 	if base == tip || base.IsZero() {
 		return false, nil
 	}
@@ -136,7 +140,7 @@ func (c *Copy) HadContent(ctx context.Context, base, tip oid.ID, path string, co
 		return false, err
 	}
 	for _, commit := range commits {
-		if entry, err := c.LookUpFile(commit, path); err != nil || entry.ID == content {
+		if entry, err := c.LookUpFile(commit, path); err != nil || isMatch(entry) {
 			return err == nil, err
 		}
 	}

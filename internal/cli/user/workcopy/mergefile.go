@@ -55,9 +55,9 @@ func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File
 	return File{Path: ours.Path, Mode: ours.Mode, ID: ids[0]}, true, nil
 }
 
-// MergeMode returns file with the executable bit of the side that has changed it since base, if one has.
+// MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.
 // A chain orders only contents, so the revision of a link can have an outdated bit.
-func (c *Copy) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
+func (c *Copy) MergeMode(ctx context.Context, file File, base, ours, theirs oid.ID) (File, error) {
 	if !file.Mode.IsRegular() {
 		return file, nil
 	}
@@ -65,9 +65,18 @@ func (c *Copy) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
 	if err != nil || slices.ContainsFunc(versions, func(version File) bool { return !version.Mode.IsRegular() }) {
 		return file, err
 	}
-	for _, side := range versions[1:] {
-		if side.Mode != versions[0].Mode {
-			file.Mode = side.Mode
+	for index, otherSide := range []oid.ID{theirs, ours} {
+		changed := versions[index+1]
+		if changed.Mode == versions[0].Mode || changed.Mode == file.Mode {
+			continue
+		}
+		// After a carry or a squash, the other side may have had the bit and reverted it.
+		isReverted, err := c.hadVersion(ctx, base, otherSide, file.Path, func(version File) bool { return version == changed })
+		if err != nil {
+			return file, err
+		}
+		if !isReverted {
+			file.Mode = changed.Mode
 		}
 	}
 	return file, nil

@@ -59,7 +59,7 @@ func (c *Copy) ListLostEdits(ctx context.Context, merge Merge, renamedPaths []st
 		// A merge considers only the edited sources, so it can pair similar files differently than findRenames.
 		isKept := false
 		if destination := destinationsBySide[renamingSide][path]; destination != "" && !isReplaced(destination) {
-			if isKept, err = c.hasReceivedEdit(merge, destination); err != nil {
+			if isKept, err = c.containsEdit(ctx, merge, destination, edited); err != nil {
 				return nil, err
 			}
 		}
@@ -68,6 +68,20 @@ func (c *Copy) ListLostEdits(ctx context.Context, merge Merge, renamedPaths []st
 		}
 	}
 	return lostEdits, nil
+}
+
+// containsEdit reports whether Git's result at destination has the change that gave edited, or has changed in the merge.
+func (c *Copy) containsEdit(ctx context.Context, merge Merge, destination string, edited File) (bool, error) {
+	if hasChanged, err := c.hasReceivedEdit(merge, destination); err != nil || hasChanged {
+		return hasChanged, err
+	}
+	base, baseError := c.LookUpFile(merge.Base, edited.Path)
+	result, resultError := c.LookUpInTree(merge.Tree, destination)
+	if err := cmp.Or(baseError, resultError); err != nil {
+		return false, err
+	}
+	merged, isMerged, err := c.MergeFile(ctx, base.ID, result, edited)
+	return isMerged && merged.ID == result.ID, err
 }
 
 // hasReceivedEdit reports whether path can be the destination of a rename to which Git has applied the other side's edit.
