@@ -383,9 +383,7 @@ func (o *oracle) checkSidecars(change transition) {
 	}
 	inputs = append(inputs, observer.readCommit(change.oldState.head).files)
 	outputs := map[string]snapshot{}
-	// A squash stops at a conflict without an unfinished operation.
-	isSquashStopped := strings.Contains(change.advice.command, "--squash") && len(change.actor.listConflicts()) > 0
-	if change.actor.state.operation == "" && !isSquashStopped {
+	if change.actor.state.operation == "" {
 		outputs["the working tree"] = o.resolveRestoredSidecars(change)
 	}
 	for _, branch := range sharedBranches {
