@@ -23,3 +23,6 @@ The first fix also inferred a switch from staged content, which [questioned and 
 `TestKnownIssueSubmitPublishesAnInterruptedSwitchThatLooksLikeTheUsersWork`, `TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit`.
 
 **Tests.** `test/artist/interruptedswitch_test.go`.
+
+**A later gap.** A model tester of the fix found that `lock --sync` erased the cached tree, so the next submit published the switch. Every update of the working tree
+now records that tree as an unfinished write first. `TestSyncKeepsTheEvidenceOfAnInterruptedSwitch` shows it.

@@ -42,6 +42,24 @@ func TestSubmitRefusesASwitchThatWroteTheIndexButNotHead(t *testing.T) {
 	}, "true", "git branch -D old", "git causal status", "git causal lock "+docks)
 }
 
+func TestSyncKeepsTheEvidenceOfAnInterruptedSwitch(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("branch", "old")
+	alice.CommitFile(notes, "newer notes\n")
+	alice.runCausal("submit")
+	s.join("bob", "b").edit(docks, "docks v1")
+	alice.killAfterIndexWrite("switch", "old")
+	alice.runCausal("lock", "--sync", docks)
+	alice.WriteFile(docks, "docks v2")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Light the docks"))
+
+	alice.runCausal("submit", "-m", "Light the docks")
+	s.expectPushed("main", docks, "docks v2")
+	s.expectPushed("main", notes, "newer notes\n")
+}
+
 func TestStagedFilesOfAnInterruptedSwitchAreSubmittedOnceConfirmed(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")

@@ -50,6 +50,26 @@ func (c *Copy) isIndexOfAnotherCommit(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
+// recordInterruptedCheckout adds the tree that satisfies isIndexOfAnotherCommit to the unfinished
+// writes, because the next change of the index erases that evidence. The caller holds the write lock.
+func (c *Copy) recordInterruptedCheckout(ctx context.Context) error {
+	indexTree, err := c.GetWorktree().ReadCachedRootTree()
+	if err != nil || indexTree.IsZero() || c.Head.IsZero() {
+		return err
+	}
+	if headTree, err := c.GetTreeID(c.Head); err != nil || headTree == indexTree || c.hasUncommittedOperation() {
+		return err
+	}
+	if isCheckout, err := c.isIndexOfAnotherCommit(ctx); !isCheckout {
+		return err
+	}
+	unfinished, err := c.readUnfinishedWrites()
+	if err != nil || slices.Contains(unfinished, indexTree) {
+		return err
+	}
+	return c.storeUnfinishedWrites(append(unfinished, indexTree))
+}
+
 // invalidateCachedRoot keeps the staged changes that a finished checkout of newHead has preserved
 // from satisfying isIndexOfAnotherCommit. A failure can only cause a needless question.
 func (c *Copy) invalidateCachedRoot(ctx context.Context, newHead oid.ID) {

@@ -62,6 +62,9 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
+	if err := c.recordInterruptedCheckout(ctx); err != nil {
+		return err
+	}
 	index, err := c.copyIndex(directory)
 	if err != nil {
 		return err
