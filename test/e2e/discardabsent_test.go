@@ -16,13 +16,19 @@ import (
 // commits, and with servedTip as the tip of main in its ref mirror.
 func losePushes(t *testing.T, cluster *testcluster.Cluster, w *workload, servedTip string, push func()) {
 	t.Helper()
+	loseBranchPushes(t, cluster, w, "main", servedTip, push)
+}
+
+// loseBranchPushes is losePushes with servedTip as the tip of branch.
+func loseBranchPushes(t *testing.T, cluster *testcluster.Cluster, w *workload, branch, servedTip string, push func()) {
+	t.Helper()
 	a := cluster.GetReplica("a")
 	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
 	w.Clone("bob", "a") // The fetch waits until the store has each push.
 	require.NoError(t, a.Stop())
 	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
 	mirror := testcluster.NewShell(t)
-	mirror.RunGit("--git-dir", filepath.Join(olderCopy, w.Name+".git"), "update-ref", "refs/heads/main", servedTip)
+	mirror.RunGit("--git-dir", filepath.Join(olderCopy, w.Name+".git"), "update-ref", "refs/heads/"+branch, servedTip)
 	mirror.RunGit("--git-dir", filepath.Join(olderCopy, w.Name+".git"), "pack-refs", "--all")
 	cluster.Restart("a")
 	// This pack is too large to ride in the log.
@@ -153,4 +159,34 @@ func TestDiscardIsRefusedIfAScopeBeginsAtALostCommit(t *testing.T) {
 	testcluster.NewShell(t).RunExpectingFailure("Nothing was discarded", "causald", getRecoverArguments(cluster, "a", "--discard-absent")...)
 
 	require.Contains(t, runRecover(t, cluster, "a"), w.alice.GetRevision("HEAD")+", the tip of refs/heads/main")
+}
+
+func TestResendRepeatsADiscardedForcedUpdate(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	w.alice.RunGit("switch", "-c", "feature")
+	earlierTip := w.alice.CommitFile("Removed.txt", "removed before the loss\n")
+	w.alice.RunGit("push", "--set-upstream", "origin", "feature")
+	w.alice.RunGit("reset", "--hard", w.revision)
+	servedTip := w.alice.CommitFile("Secret.txt", "secret\n")
+	w.alice.RunGit("push", "--force")
+	w.alice.RunGit("reset", "--hard", w.revision)
+	loseBranchPushes(t, cluster, w, "feature", servedTip, func() { w.alice.RunGit("push", "--force") })
+	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
+	cluster.Restart("a")
+	removals := []api.BranchRevision{
+		{Ref: "refs/heads/feature", Revision: earlierTip, IsRemoval: true}, {Ref: "refs/heads/feature", Revision: servedTip, IsRemoval: true},
+	}
+	missing, _, err := w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
+	require.NoError(t, err)
+	require.Equal(t, removals[1:], missing)
+
+	w.alice.RunGit("causal", "resend")
+
+	require.Equal(t, "Large.txt", w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature"))
+	missing, _, err = w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
+	require.NoError(t, err)
+	require.Empty(t, missing)
 }

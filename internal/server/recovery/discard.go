@@ -90,6 +90,9 @@ func (d *discarder) editState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := d.markUndoneRemovals(); err != nil {
+		return err
+	}
 	isReachable, err := d.retireUnreachableCommits(ctx, roots)
 	if err != nil {
 		return err
@@ -128,6 +131,43 @@ func (d *discarder) rewindRefs() (roots []oid.ID, _ error) {
 		}
 	}
 	return roots, nil
+}
+
+// markUndoneRemovals marks the forced updates and deletions of each rewound ref that came after its NewTip, so that clones repeat them.
+// The ref mirror has no sequence numbers: the first of them is taken to be the newest removal whose old tip contains NewTip.
+func (d *discarder) markUndoneRemovals() error {
+	newTips, laterSequences := map[string]oid.ID{}, map[string][]uint64{}
+	for _, rewind := range d.Rewinds {
+		newTips[rewind.Ref] = rewind.NewTip
+	}
+	for entry := range d.txn.GetView().ScanAudit(d.Repository, 0) {
+		newTip := newTips[entry.Ref]
+		if newTip.IsZero() {
+			continue
+		}
+		oldTip, err := oid.Parse(entry.OldTip)
+		if err != nil {
+			return err
+		}
+		isContained := oldTip == newTip
+		if !isContained && strings.HasSuffix(entry.Detail, newTip.String()) {
+			delete(newTips, entry.Ref) // This forced update has set the ref to newTip, so it and the older ones are in effect.
+			continue
+		}
+		if !isContained && !d.isLost(oldTip) && strings.HasPrefix(entry.Ref, state.BranchPrefix) {
+			if isContained, err = d.git.IsAncestor(newTip, oldTip); err != nil {
+				return err
+			}
+		}
+		laterSequences[entry.Ref] = append(laterSequences[entry.Ref], entry.Sequence)
+		if isContained {
+			for _, sequence := range laterSequences[entry.Ref] {
+				d.keys.UndoneRemoval(entry.Ref, sequence).Put(d.txn, state.Marker{})
+			}
+			delete(newTips, entry.Ref)
+		}
+	}
+	return nil
 }
 
 // findEarlierRef returns the ref with its last served tip, which is zero if there is none.

@@ -103,14 +103,20 @@ func (h *history) hasReceivedCommit(id oid.ID) (bool, error) {
 }
 
 // oldTipsByRef has the tips that forced updates and deletions have replaced.
-type oldTipsByRef map[string][]oid.ID
+type oldTipsByRef map[string][]removedTip
+
+// removedTip is the old tip in the audit entry with this sequence number.
+type removedTip struct {
+	id       oid.ID
+	sequence uint64
+}
 
 // listOldTips reads the whole audit log, so callers first check that the ref can have an entry.
 func (s *session) listOldTips() oldTipsByRef {
 	oldTips := oldTipsByRef{}
 	for entry := range s.view.ScanAudit(s.request.Repository, 0) {
 		if tip, err := oid.Parse(entry.OldTip); err == nil {
-			oldTips[entry.Ref] = append(oldTips[entry.Ref], tip)
+			oldTips[entry.Ref] = append(oldTips[entry.Ref], removedTip{tip, entry.Sequence})
 		}
 	}
 	return oldTips
@@ -122,7 +128,10 @@ func (h *history) isOldTip(pushed api.BranchRevision, id oid.ID, listOldTips fun
 	}
 	removalCount := 0
 	for _, oldTip := range listOldTips()[pushed.Ref] {
-		if oldTip == id {
+		if oldTip.id != id {
+			continue
+		}
+		if _, isUndone := h.keys.UndoneRemoval(pushed.Ref, oldTip.sequence).Get(h.view); !isUndone {
 			removalCount++
 		}
 	}
@@ -155,10 +164,10 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 		return false, nil
 	}
 	for _, oldTip := range listOldTips()[refName] {
-		if _, isRetired := h.keys.RetiredTip(oldTip).Get(h.view); !isRetired {
+		if _, isRetired := h.keys.RetiredTip(oldTip.id).Get(h.view); !isRetired {
 			continue // A recovery has discarded it.
 		}
-		if isContained, err := isCommitAncestor(h, id, oldTip); err != nil || isContained {
+		if isContained, err := isCommitAncestor(h, id, oldTip.id); err != nil || isContained {
 			return isContained, err
 		}
 	}

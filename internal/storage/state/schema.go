@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/crc32"
+	"strconv"
 	"strings"
 
 	"causal.example/causal/api"
@@ -224,6 +225,11 @@ func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch(
 // BranchDeletion is rewritten when the branch with this ref name is deleted or forced, and outlives it.
 func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
 	return r.epoch("deletion", refName)
+}
+
+// UndoneRemoval exists if a recovery has undone the forced update or deletion of refName whose audit entry has this sequence number.
+func (r RepositoryKeys) UndoneRemoval(refName string, sequence uint64) Key[Marker] {
+	return r.epoch("undone", refName, strconv.FormatUint(sequence, 10))
 }
 
 // TrunkLanding is rewritten when a scope's trunk is created, forced or imported, which can land any link. It guards a retract.
