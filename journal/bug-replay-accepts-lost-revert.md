@@ -10,11 +10,11 @@ the push, and its replay landed it.
 **Fix.** A replay is checked like a push, and diverges if it is refused. The journal keeps the option `overwrite`, for this check only.
 
 **The first fix was incomplete.** The random history that had shown the bug still failed. There a third replica's journal had the only
-record of the copy, and was replayed last. The check now also takes two new commits of one push for original and copy, if they have the
-same author, date, committer, message and diff. That includes a local cherry-pick. It costs one read of each new commit in a push with a merge.
+record of the copy, and was replayed last. A replay now also takes two new commits of one push for original and copy, if they have the
+same author, date, committer, message and diff. That includes a local cherry-pick. It costs one read of each new commit in a replay with a merge.
 
-**Limit.** By reading, such a copy is not recognized if one of the two commits was accepted earlier.
+**Limits.** A direct push is not checked that way: see `bug-cherry-pick-taken-for-a-copy.md`. By reading, such a copy is not recognized if one of the two commits was accepted earlier.
 
 **Cost.** Entries of earlier releases lack the option, so a deliberate merge of theirs diverges.
 
-**Tests.** `TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite` and `TestMergeWithAnUnreplayedCopyCannotDropItsRevert`.
+**Tests.** `TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite` and `TestReplayDivergesIfItsMergeWithAnUnrecordedCopyDropsARevert`.

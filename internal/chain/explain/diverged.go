@@ -25,9 +25,11 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 			"Once yours have landed, dismiss this:  git push %[4]s :%[3]s"
 	case diverged.IsRewritten && diverged.BaseRevision != "":
 		advice = "Do not merge them: that could bring back commits that were removed from the branch.\n" +
-			"Rebase them:  git fetch %[4]s %[5]s %[3]s && git rebase --onto %[4]s/%[5]s %.12[7]s %.12[6]s\n" +
-			"Then push and dismiss this:  git push --atomic %[4]s HEAD:%[5]s :%[3]s\n" +
-			"If your local branch has them, rebase its later commits too:  git rebase --onto %[4]s/%[5]s %.12[6]s %[5]s"
+			"Rebase them, push and dismiss this:  git fetch %[4]s %[5]s %[3]s && git rebase --onto %[4]s/%[5]s %.12[7]s %.12[6]s && " +
+			"git push --atomic %[4]s HEAD:%[5]s :%[3]s\n" +
+			"If the rebase stops at a conflict, finish it, and then run only that push.\n" +
+			"After your last notice for this branch, rebase your later local commits too:  " +
+			"git switch %[5]s && git merge-base --is-ancestor %.12[6]s HEAD && git rebase --onto %[4]s/%[5]s %.12[6]s"
 	case diverged.IsRewritten:
 		advice = "To keep them, push them to a new branch, which dismisses this:  " +
 			"git fetch %[4]s %[3]s && git push --atomic %[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +

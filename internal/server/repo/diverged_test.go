@@ -85,9 +85,7 @@ func TestAdviceForARewrittenBranchPublishesOnlyTheDivergedCommits(t *testing.T) 
 	// The second push is landed from a clone that lacks it.
 	diverged := waitForBobsDivergedRefs(t, repository, 3)
 	for index, clone := range []*testcluster.Shell{bob, repository.Clone("bob", "c"), bob} {
-		commands := listAdvisedCommands(diverged[index])
-		clone.Run("sh", "-c", commands[0])
-		clone.Run("sh", "-c", commands[1])
+		clone.Run("sh", "-c", listAdvisedCommands(diverged[index])[0])
 		alice.RunGit("pull", "origin", "topic")
 		require.NoFileExists(t, alice.GetPath("removed.txt"))
 	}
@@ -95,8 +93,54 @@ func TestAdviceForARewrittenBranchPublishesOnlyTheDivergedCommits(t *testing.T) 
 	require.NoFileExists(t, alice.GetPath("unpushed.txt"))
 	requireContent(t, alice, "bob.txt", "3\n")
 	require.Empty(t, listDiverged(t, repository, "bob"))
-	bob.Run("sh", "-c", listAdvisedCommands(diverged[2])[2])
+	bob.Run("sh", "-c", listAdvisedCommands(diverged[2])[1])
 	require.Equal(t, "unpushed.txt", bob.RunGit("diff", "--name-only", "origin/topic", "topic"))
+}
+
+func TestAdviceForARewrittenBranchIsSafeWithUncommittedChangesAndTwoNotices(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	alice := repository.Clone("alice", "a")
+	alice.RunGit("switch", "-c", "topic")
+	alice.CommitFile("removed.txt", "removed\n")
+	alice.RunGit("push", "origin", "topic")
+	bob := repository.Clone("bob", "c")
+	bob.RunGit("switch", "topic")
+	cutOffReplicaC(cluster)
+	alice.RunGit("push", "--force", "origin", base+":topic")
+	for _, content := range []string{"1\n", "2\n"} {
+		bob.CommitFile("bob.txt", content)
+		pushProvisionally(t, bob, "topic")
+	}
+	healAndReplay(cluster, bob)
+	diverged := waitForBobsDivergedRefs(t, repository, 2)
+	// A user runs each line, whatever the exit status of the previous one.
+	runAdvice := func(ref api.DivergedRef) {
+		bob.Run("sh", "-c", strings.Join(listAdvisedCommands(ref), "")+"\ntrue")
+	}
+
+	bob.WriteFile("bob.txt", "uncommitted\n")
+	runAdvice(diverged[0])
+
+	require.Equal(t, base+"\trefs/heads/topic", alice.RunGit("ls-remote", "origin", "topic"))
+	requireContent(t, bob, "bob.txt", "uncommitted\n")
+
+	bob.RunGit("restore", "bob.txt")
+	alice.RunGit("reset", "--hard", base)
+	alice.CommitFile("alice.txt", "1\n")
+	alice.CommitFile("alice.txt", "2\n")
+	alice.RunGit("push", "origin", "topic")
+	testcluster.WaitUntil(t, "replica c has the push of alice", func() bool {
+		return strings.HasPrefix(bob.RunGit("ls-remote", "origin", "topic"), alice.GetRevision("HEAD"))
+	})
+	runAdvice(diverged[0])
+	runAdvice(diverged[1])
+
+	require.Equal(t, "topic", bob.RunGit("branch", "--show-current"))
+	require.Empty(t, bob.RunGit("diff", "origin/topic"))
+	require.Equal(t, "alice.txt\nbob.txt", bob.RunGit("diff", "--name-only", base))
+	require.Empty(t, listDiverged(t, repository, "bob"))
 }
 
 func TestAdviceForADeletedBranchKeepsTheCommitsOnANewBranch(t *testing.T) {
@@ -133,8 +177,6 @@ func TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite(t 
 	bob.RunGit("pull", "--no-rebase", "--no-edit")
 	merge, committedTip := bob.GetRevision("HEAD"), bob.GetRevision("origin/main")
 	bob.RunGit("remote", "set-url", "origin", repository.GetURL("c"))
-	// Replica c would recognize the copy if one push brought it with its original.
-	pushProvisionally(t, bob, "HEAD^1:refs/heads/backup")
 	pushProvisionally(t, bob, "main")
 	pushProvisionally(t, bob, "--push-option=overwrite", "HEAD:deliberate")
 
@@ -213,7 +255,50 @@ func TestReplayDivergesIfOneOfficeAddsAFileToADirectoryThatTheOtherMoved(t *test
 	require.ElementsMatch(t, []string{"moved-by-majority", "moved-by-minority"}, branches)
 }
 
-func TestMergeWithAnUnreplayedCopyCannotDropItsRevert(t *testing.T) {
+// mergeCopyOfRevertedCommit commits and reverts feature.txt on the current branch, and merges a cherry-pick of that commit.
+func mergeCopyOfRevertedCommit(clone *testcluster.Shell) {
+	clone.RunGit("branch", "feature")
+	clone.CommitFile("other.txt", "other\n")
+	original := clone.CommitFile("feature.txt", "feature\n")
+	clone.RunGit("revert", "--no-edit", original)
+	clone.RunGit("switch", "feature")
+	clone.RunGit("cherry-pick", original)
+	clone.RunGit("switch", "-")
+	clone.RunGit("merge", "--no-edit", "feature")
+}
+
+func TestPushMayMergeALocalCherryPickOfARevertedCommit(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.Start(t, testcluster.Options{VoterCount: 1}))
+	bob := repository.Clone("bob", "a")
+	mergeCopyOfRevertedCommit(bob)
+
+	bob.RunGit("push")
+
+	requireContent(t, repository.Clone("alice", "a"), "feature.txt", "feature\n")
+}
+
+func TestReplayDivergesIfItsMergeWithAnUnrecordedCopyDropsARevert(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	bob := repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	// A replay cannot distinguish this cherry-pick from a copy that only another replica's journal records.
+	mergeCopyOfRevertedCommit(bob)
+	pushProvisionally(t, bob, "main")
+
+	healAndReplay(cluster, bob)
+
+	diverged := waitForBobsDivergedRefs(t, repository, 1)[0]
+	require.Contains(t, diverged.Cause, "brings back a change to feature.txt")
+	for _, command := range listAdvisedCommands(diverged) {
+		bob.Run("sh", "-c", command)
+	}
+	requireContent(t, repository.Clone("alice", "c"), "feature.txt", "feature\n")
+}
+
+func TestKnownIssueMergeWithAnUnreplayedCopyDropsItsRevert(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
@@ -227,11 +312,10 @@ func TestMergeWithAnUnreplayedCopyCannotDropItsRevert(t *testing.T) {
 	bob.RunGit("pull", "--no-rebase", "--no-edit")
 
 	// Only the journal of replica c has a record of the copy.
-	bob.RunExpectingFailure("brings back a change to debug.txt", "git", "push", repository.GetURL("a"), "main")
+	_, err := bob.TryRun("git", "push", repository.GetURL("a"), "main")
 
-	bob.RunGit("rm", "debug.txt")
-	bob.RunGit("commit", "--message", "Remove debug.txt again")
-	bob.RunGit("push", repository.GetURL("a"), "main")
+	testcluster.FailIfFixed(t, err != nil, err)
+	requireContent(t, repository.Clone("alice", "a"), "debug.txt", "debug\n")
 }
 
 func TestKnownIssueSubmitAddsAFileToAMovedDirectory(t *testing.T) {

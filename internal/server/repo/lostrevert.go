@@ -36,12 +36,15 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 	if len(merges) == 0 {
 		return nil
 	}
-	unrecordedCopies, err := objects.findUnrecordedCopies(plan.NewCommits)
-	if err != nil {
-		return err
+	// The search also finds local cherry-picks, so it would refuse ordinary pushes of long histories.
+	if p.hasUncheckedMerges {
+		unrecordedCopies, err := objects.findUnrecordedCopies(plan.NewCommits)
+		if err != nil {
+			return err
+		}
+		objects.unrecordedCopies = unrecordedCopies
+		defer func() { objects.unrecordedCopies = nil }()
 	}
-	objects.unrecordedCopies = unrecordedCopies
-	defer func() { objects.unrecordedCopies = nil }()
 	for _, command := range p.commands {
 		if command.New.IsZero() || !isBranchRef(command.Ref) {
 			continue
