@@ -20,4 +20,6 @@ The logs of the CI failures are gone, so it is not proven that this caused them.
 
 **Left.** A replica that stalls for seconds loses its quorum, and most tests do not expect that refusal. Several such failures came during pushes of
 megabytes under the race detector. `TestLostDisksAndMembershipChanges` once measured a refusal at 2.3 s, above its limit, which is unchanged.
+At a load average of 300, `TestCrashesAndPartitionsUnderCrunch` lost its quorum during the setup. `TestGrantWhoseClientIsGoneIsWithdrawn` never saw its grant, probably because the follower
+noticed the cut first. `TestMixedCatchesChecksThatHideHoldersOrMissingEdits` reported no violation, probably because its run of 500 ms was void. None of these three was changed.
 `.ci/run` gives each job eight cores for that reason. Do not run it beside other heavy work.
