@@ -211,7 +211,7 @@ func (s *Session) expandLockRequest(arguments []string, request api.LockRequest)
 			err = cmp.Or(addFile(workcopy.File{Path: selector.Path}), s.reserveIfAbsent(&request, selector.Path))
 		} else {
 			request.SkipMergeable = true
-			err = s.workingCopy.ExpandSelector(s.base, selector, addFile)
+			err = s.expandPushedFiles(selector, addFile)
 		}
 		if err != nil {
 			return request, err
@@ -221,6 +221,18 @@ func (s *Session) expandLockRequest(arguments []string, request api.LockRequest)
 		}
 	}
 	return request, nil
+}
+
+// expandPushedFiles calls visit for the base revision's files that selector matches, including one that a directory has replaced.
+func (s *Session) expandPushedFiles(selector workcopy.Selector, visit func(workcopy.File) error) error {
+	replaced, err := s.workingCopy.LookUpFile(s.base, selector.Path)
+	if err == nil && replaced.Mode.IsBlob() {
+		err = visit(replaced)
+	}
+	if err != nil {
+		return err
+	}
+	return s.workingCopy.ExpandSelector(s.base, selector, visit)
 }
 
 // reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.

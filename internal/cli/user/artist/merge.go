@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -232,6 +233,9 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 		return err
 	}
 	plan, err := s.planMerge(ctx, merge, job.mergeContext)
+	if err == nil {
+		err = s.decideSymlinkConflicts(ctx, merge, job.mergeContext, &plan)
+	}
 	if err != nil {
 		return err
 	}
@@ -246,6 +250,33 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	merge.Conflicts = plan.textConflicts
 	subject += " branch " + job.sourceBranch + " into " + s.workingCopy.Branch + "\n"
 	job.merged, err = s.workingCopy.CommitResolution(ctx, merge, plan.Resolution, subject)
+	return err
+}
+
+// decideSymlinkConflicts applies the choices of shared to the text conflicts between a symbolic link and another
+// version, or marks them as undecided. The working tree cannot show both sides, and an editor would follow the link.
+func (s *Session) decideSymlinkConflicts(ctx context.Context, merge workcopy.Merge, shared mergeContext, plan *mergePlan) (err error) {
+	var textConflicts []string
+	var chosenFiles []workcopy.File
+	for _, path := range plan.textConflicts {
+		sides, err := s.workingCopy.LookUpVersions(path, merge.Ours, merge.Theirs)
+		if err != nil {
+			return err
+		}
+		hasSymlink := sides[0].Mode == object.ModeSymlink || sides[1].Mode == object.ModeSymlink
+		switch {
+		case !hasSymlink || slices.ContainsFunc(sides, workcopy.File.IsAbsent):
+			textConflicts = append(textConflicts, path)
+		case shared.keepsOurs.Match(path):
+			chosenFiles, plan.correctedPaths = append(chosenFiles, sides[0]), append(plan.correctedPaths, path)
+		case shared.takesTheirs.Match(path):
+			chosenFiles, plan.correctedPaths = append(chosenFiles, sides[1]), append(plan.correctedPaths, path)
+		default:
+			plan.undecidedPaths = append(plan.undecidedPaths, path)
+		}
+	}
+	plan.textConflicts = textConflicts
+	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, plan.Tree, chosenFiles)
 	return err
 }
 

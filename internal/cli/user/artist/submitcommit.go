@@ -36,7 +36,8 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseIgnoredFiles(ctx, selectors); err != nil {
 		return err
 	}
-	isSelected := newFilter(selectors).Match
+	filter, isOtherSpelling := newFilter(selectors), s.workingCopy.MatchOtherSpellings(selectors)
+	isSelected := func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) }
 	changes, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
 		return err

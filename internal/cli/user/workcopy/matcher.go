@@ -1,6 +1,8 @@
 package workcopy
 
 import (
+	"os"
+	"path"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -68,6 +70,45 @@ func (m Matcher) matchKey(fileKey filekey.Key) bool {
 			}
 		}
 	}
+}
+
+// MatchOtherSpellings returns a function that tests whether selectors match a path only by ignoring letter case,
+// although the named file is another one on disk. A sidecar has the result of its owner.
+func (c *Copy) MatchOtherSpellings(selectors []Selector) func(filePath string) bool {
+	typedPaths := map[filekey.Key][]string{}
+	var otherSelectors []Selector
+	for _, selector := range selectors {
+		if key := filekey.FromPath(selector.Path); selector.Kind == KindFile {
+			typedPaths[key] = append(typedPaths[key], selector.typedPath)
+		} else {
+			otherSelectors = append(otherSelectors, selector)
+		}
+	}
+	otherMatcher := NewMatcher(otherSelectors)
+	return func(filePath string) bool {
+		candidates, isOtherSpelling := []string{filePath}, false
+		if _, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(filePath)); isSidecar {
+			candidates = append(candidates, strings.TrimSuffix(filePath, path.Ext(filePath)))
+		}
+		for _, candidate := range candidates {
+			for _, typedPath := range typedPaths[filekey.FromPath(candidate)] {
+				if isOtherSpelling = c.areDistinctFiles(typedPath, candidate); !isOtherSpelling {
+					return false
+				}
+			}
+		}
+		return isOtherSpelling && !otherMatcher.Match(filePath)
+	}
+}
+
+// areDistinctFiles reports whether both paths are on disk, and name two files.
+func (c *Copy) areDistinctFiles(firstPath, secondPath string) bool {
+	if firstPath == secondPath {
+		return false
+	}
+	first, firstError := os.Lstat(c.GetAbsolutePath(firstPath))
+	second, secondError := os.Lstat(c.GetAbsolutePath(secondPath))
+	return firstError == nil && secondError == nil && !os.SameFile(first, second)
 }
 
 // ExpandSelector calls visit for each file in commit that a directory or glob

@@ -124,6 +124,7 @@ func (c *Copy) removeDisplacedFiles(ctx context.Context, merge *Merge) (err erro
 			}
 		}
 	}
+	merge.Conflicts = slices.Compact(slices.Sorted(slices.Values(merge.Conflicts)))
 	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, displaced)
 	return err
 }

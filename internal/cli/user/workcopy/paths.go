@@ -43,6 +43,8 @@ type Selector struct {
 	// AlternativePath is another file that the argument names, if it is read from the root.
 	AlternativePath string
 
+	// typedPath is Path in the argument's spelling, if it exists.
+	typedPath string
 	// literalPrefix is the start of a glob's Path that is no pattern: empty or
 	// ending in "/".
 	literalPrefix string
@@ -151,6 +153,7 @@ func (c *Copy) resolveCandidate(reading candidate, olderCommits []oid.ID) (selec
 		case found.Kind == KindAbsent:
 			continue
 		case existing == reading.path:
+			found.typedPath = reading.path
 			return found, math.MaxInt, nil
 		case existing == "":
 			return newAbsentSelector("", reading.path), 0, nil
