@@ -1,6 +1,7 @@
 package repo_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +113,27 @@ func TestReplayDoesNotCombineARebasedSubmitWithTheAmendOfItsCopy(t *testing.T) {
 	bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])
 	require.NotContains(t, bob.RunGit("ls-remote", "origin"), "refs/diverged/")
 	require.NoFileExists(t, bob.GetPath("removed.txt"))
+}
+
+func TestKnownIssueReplayCombinesACommitWithItsRebasedAmend(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	bob.CommitFile("removed.txt", "removed\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	bob.Run("sh", "-c", "git rm removed.txt && echo amended > amended.txt && git add amended.txt")
+	amendCommit(bob, "--no-edit")
+	bob.RunGit("pull", "--rebase", repository.GetURL("a"), "main")
+	bob.RunGit("push", repository.GetURL("a"), "HEAD:refs/for/main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("fetch")
+	files := bob.RunGit("ls-tree", "--name-only", "origin/main")
+	require.Contains(t, files, "amended.txt")
+	testcluster.FailIfFixed(t, !strings.Contains(files, "removed.txt"), files)
 }

@@ -1,0 +1,261 @@
+package artist_test
+
+import (
+	"encoding/base64"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestKnownIssueCherryPickSkipsAnEditThatWasOverwrittenWithNewBytes(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile(notes, "picked\n")
+	alice.runCausal("submit", "-m", "Edit two files")
+	picked := alice.GetRevision("HEAD")
+	alice.RunGit("restore", "--source", "HEAD~", notes)
+	alice.runCausal("submit", "-m", "Revert the notes")
+	alice.runCausal("restore", "--overwrite", picked+"~", harbor)
+	alice.expectFile(harbor, "harbor v0")
+	alice.WriteFile(harbor, "an edit of v0")
+	alice.runCausal("submit", "-m", "Overwrite the harbor")
+
+	alice.runWronglyAccepted("cherry-pick", picked)
+
+	testcluster.FailIfFixed(t, alice.ReadFile(harbor) == "harbor v1", "the file has the picked edit")
+	alice.expectFile(harbor, "an edit of v0")
+	alice.expectFile(notes, "picked\n")
+}
+
+func TestKnownIssuePushWithoutSetupPublishesAnUneditedCarry(t *testing.T) {
+	s := addPropsBranch(newStudio(t))
+	bob := s.join("bob", "a")
+	bob.runCausal("lock", "--sync", harbor)
+
+	bob.runWronglyAccepted("push")
+
+	s.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestKnownIssueEditThatIsAmendedIntoACarryAndRebasedIsRefused(t *testing.T) {
+	s := newCarryStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.WriteFile(harbor, "harbor v2")
+	bob.RunGit("commit", "--all", "--amend", "-m", "Edit the harbor")
+	s.join("carol", "a").submitTextFile("carol.txt")
+	bob.RunGit("pull", "--rebase")
+
+	output, err := bob.TryRun("git", "causal", "submit")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.Contains(t, output, "git causal rescue")
+	bob.expectFile(harbor, "harbor v2")
+}
+
+func TestKnownIssueSubmitTakesAnAbortedCommitForAnInterruptedSwitch(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("branch", "old")
+	alice.CommitFile(notes, "newer notes\n")
+	alice.RunGit("push")
+	alice.WriteFile(notes, seededNotes)
+	alice.RunGit("add", notes)
+	alice.RunExpectingFailure("empty commit message", "git", "commit", "--message=")
+
+	output, err := alice.TryRun("git", "causal", "submit", "-m", "Restore the notes")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	alice.Run("sh", "-c", listCures(output)[1])
+	s.expectPushed("main", notes, seededNotes)
+}
+
+func TestKnownIssueTraceWithoutSetupPrintsTheEncodedToken(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	tracePath := filepath.Join(t.TempDir(), "trace")
+
+	bob.withEnvironment("GIT_TRACE="+tracePath).Run("sh", "-c", "rm -r .git/lfs/objects && git lfs fetch")
+
+	trace := bob.Run("cat", tracePath)
+	require.Contains(t, trace, `"download":`)
+	// The encoding of a prefix of the credentials is a prefix of theirs if its length is a multiple of 3.
+	credentials := "bob:" + s.cluster.Tokens["bob"]
+	encodedPrefix := base64.StdEncoding.EncodeToString([]byte(credentials[:len(credentials)/3*3]))
+	testcluster.FailIfFixed(t, !strings.Contains(trace, encodedPrefix), "the trace has no token")
+}
+
+func TestKnownIssueRewrittenCommitOfARevokedTokenIsPublished(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	rewriteCommands := map[string]string{
+		"reworded": "git commit --amend -m Reworded",
+		"squashed": "echo bob > bob.txt && git add bob.txt && git reset --soft HEAD~ && git commit -m Squashed",
+	}
+	s.cluster.WaitForReplicas("a", "b", "c")
+	bob, carol := s.joinWithClone("bob", "c"), s.Clone("carol", "c")
+	s.cutOffOfficeC(bob)
+	admin := s.NewClient("admin", "a")
+	account, _, err := admin.GetUserAccount(t.Context(), "carol")
+	require.NoError(t, err)
+	for _, token := range account.Tokens {
+		_, err := admin.RevokeToken(t.Context(), "carol", token.ID)
+		require.NoError(t, err)
+	}
+	revoked := carol.CommitFile("revoked.txt", "revoked\n")
+	carol.RunGit("push")
+	bob.RunGit("pull")
+	s.reconnectOfficeC()
+	bob.RunExpectingFailure("without valid access", "git", "causal", "submit")
+
+	for branch, command := range rewriteCommands {
+		bob.RunGit("switch", "-c", branch, revoked)
+		bob.Run("sh", "-c", command)
+
+		bob.runWronglyAccepted("push", "origin", branch)
+
+		artist{s.Clone("alice", "c", "--branch", branch), t}.expectFile("revoked.txt", "revoked\n")
+	}
+}
+
+func TestKnownIssueSubmitOfOtherUsersProvisionalCommitsSucceedsAndDiverges(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	s.cluster.WaitForReplicas("a", "b", "c")
+	alice, bob, carol := s.join("alice", "a"), s.joinWithClone("bob", "c"), s.join("carol", "c")
+	carol.CommitFile("feature.txt", "feature\n")
+	carol.RunGit("push", "origin", "HEAD:refs/heads/feature")
+	s.cutOffOfficeC(bob)
+	alice.CommitFile(notes, "alice\n")
+	alice.RunGit("push")
+	bob.RunGit("pull", "origin", "feature")
+	carol.CommitFile(notes, "carol\n")
+	carol.RunGit("push")
+	bob.RunGit("fetch")
+
+	bob.runWronglyAccepted("causal", "submit")
+
+	s.reconnectOfficeC()
+	testcluster.FailIfFixed(t, s.join("alice", "c").isTracked("feature.txt"), "main has the submitted commit")
+}
+
+func TestKnownIssueResendsWaitForEachOtherAfterARetractOrAForcedPush(t *testing.T) {
+	t.Parallel()
+	for name, addLostWork := range map[string]func(alice artist){
+		"retract": func(alice artist) {
+			alice.edit(harbor, "harbor v1")
+			alice.runCausal("retract", harbor)
+		},
+		"forced push": func(alice artist) {
+			alice.RunGit("commit", "--amend", "-m", "Amended")
+			alice.RunGit("push", "--force")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSingleReplicaStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.RunGit("switch", "-c", "team")
+			alice.CommitFile("backup.txt", "in the backup\n")
+			alice.RunGit("push", "-u", "origin", "team")
+			restore := s.createBackup()
+			addLostWork(alice)
+			bob := s.joinWithClone("bob", "a")
+			bob.RunGit("switch", "team")
+			for index, author := range []artist{alice, bob, alice} {
+				author.RunGit("pull", "--no-edit")
+				author.CommitFile(notes, strings.Repeat("edit ", index+1)+"\n")
+				author.RunGit("push")
+			}
+			tip := s.getTip("team")
+			restore()
+			require.NotEqual(t, tip, s.getTip("team"))
+
+			for range 2 {
+				aliceOutput, _ := alice.TryRun("git", "causal", "resend")
+				bobOutput, err := bob.TryRun("git", "causal", "resend")
+
+				testcluster.FailIfFixed(t, err == nil, bobOutput)
+				require.Contains(t, aliceOutput, "missing commits of bob")
+				require.Contains(t, bobOutput, "missing commits of alice")
+			}
+		})
+	}
+}
+
+func TestKnownIssueResendOmitsEarlierVersionsOfABranchWhoseSquashWasResentFirst(t *testing.T) {
+	s, alice, bob, restore := startStudioWithLostBranch(t)
+	draft := alice.GetRevision("HEAD~2:" + harbor)
+	bob.runCausal("merge", "--squash", "props")
+	bob.runCausal("submit")
+	restore()
+	bob.runWronglyAccepted("causal", "resend")
+
+	alice.runCausal("resend")
+
+	objects := s.join("carol", "a").RunGit("rev-list", "--objects", "origin/props")
+	testcluster.FailIfFixed(t, strings.Contains(objects, draft), "props has the earlier version")
+}
+
+func TestKnownIssueBranchThatIsResetInPlaceToACommitIDKeepsItsScope(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.submitTextFile("next.txt")
+	alice.RunGit("switch", "-c", "fix", "origin/release")
+	alice.RunGit("switch", "-C", "fix", alice.GetRevision("main"))
+
+	output := alice.runCausal("lock", harbor)
+
+	testcluster.FailIfFixed(t, !strings.Contains(output, "scope release"), output)
+}
+
+func TestKnownIssueWaitsFormACycleAcrossScopes(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("switch", "release")
+	bob.Run("sh", "-c", "git fetch && git switch release && git causal lock "+docks+" && git switch main")
+	firstWaiter := alice.startCausal("lock", "--wait", docks)
+	firstWaiter.waitForOutput("number 1 in the queue")
+
+	secondWaiter := bob.startCausal("lock", "--wait", harbor)
+
+	secondWaiter.waitForOutput("number 1 in the queue") // A fix refuses the request instead.
+	for _, waiter := range []process{firstWaiter, secondWaiter} {
+		waiter.sendSignal(syscall.SIGKILL)
+		waiter.expectExit(-1)
+	}
+}
+
+func TestKnownIssueMergeDropsARevertAmongOver50ChangesOfASquashedFile(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := landAsSquash(s)
+	alice.CommitFile(notes, seededNotes)
+	alice.Run("sh", "-c", `for index in $(seq 50); do sed -i "4s/.*/four $index/" `+notes+` && git commit -qam "Edit $index" || exit; done`)
+	alice.RunGit("push")
+
+	bob.runWronglyAccepted("causal", "merge", "props")
+
+	require.Contains(t, bob.ReadFile(notes), "four 50")
+	testcluster.FailIfFixed(t, !strings.Contains(bob.ReadFile(notes), "cheat"), "the merge has the revert")
+}
+
+func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "staged")
+	alice.RunGit("add", harbor)
+	alice.edit(harbor, "harbor v1")
+
+	output, err := alice.TryRun("git", "lfs", "prune")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.Contains(t, output, "missing on remote")
+}
