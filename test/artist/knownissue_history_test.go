@@ -256,6 +256,10 @@ func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.
 
 	output, err := alice.TryRun("git", "lfs", "prune")
 
+	if strings.HasPrefix(alice.RunGit("lfs", "version"), "git-lfs/3.3.") { // It verifies no unreachable object.
+		require.NoError(t, err)
+		return
+	}
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "missing on remote")
 }
