@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,21 +122,37 @@ func TestDiscardKeepsTheStoredCommitsAfterTheLastServedTip(t *testing.T) {
 	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
 	servedTip := w.revision
 	w.pushEdit("stored draft")
+	w.alice.RunGit("switch", "-c", "feature")
+	featureTip := w.alice.CommitFile("Feature.txt", "not for main\n")
+	w.alice.RunGit("push", "origin", "feature")
 	losePushes(t, cluster, w, servedTip, func() {
+		w.alice.RunGit("push", "origin", "feature")
+		w.alice.RunGit("switch", "main")
+		w.alice.CommitFile("OtherLarge.txt", generateText(1<<21))
 		w.alice.CommitFile(mapPath, "lost draft")
 		w.alice.RunGit("push")
 		w.alice.RunGit("lfs", "unlock", mapPath)
 	})
+	// The ref mirror predates the branch feature. The replica is stopped.
+	gitDirectory := filepath.Join(cluster.GetReplica("a").DataDirectory, "git", w.Name+".git")
+	testcluster.NewShell(t).RunGit("--git-dir", gitDirectory, "update-ref", "-d", "refs/heads/feature")
 
 	output := runRecover(t, cluster, "a", "--discard-absent")
 	cluster.Restart("a")
 
-	advice := "git fetch origin " + w.revision + " && git merge " + w.revision + " && git push"
-	require.Contains(t, output, advice)
+	listCommand := "git fetch origin && git fetch origin " + featureTip + " && git log --graph " + featureTip + " --not --remotes"
+	const mergeCommand, createCommand = "git pull && git merge COMMIT && git push", "git push origin COMMIT:refs/heads/BRANCH"
+	for _, expected := range []string{"refs/heads/feature is deleted", listCommand, mergeCommand, createCommand} {
+		require.Contains(t, output, expected)
+	}
 	admin.Run("causald", "gc")
 	bob := w.Clone("bob", "a")
 	bob.RunExpectingFailure(w.revision[:7], "git", "lfs", "lock", mapPath)
-	bob.Run("sh", "-c", advice)
+	require.Contains(t, bob.Run("sh", "-c", listCommand), "commit "+w.revision)
+	bob.Run("sh", "-c", strings.ReplaceAll(mergeCommand, "COMMIT", w.revision))
+	bob.Run("sh", "-c", strings.NewReplacer("COMMIT", featureTip, "BRANCH", "feature").Replace(createCommand))
+	require.Equal(t, w.revision, bob.GetRevision("origin/main"))
+	require.Equal(t, featureTip, bob.GetRevision("origin/feature"))
 	w.requireReadable("a")
 	bob.RunGit("lfs", "lock", mapPath)
 	edit := bob.CommitFile(mapPath, "next draft")

@@ -122,8 +122,13 @@ func printDiscard(output io.Writer, discard recovery.Discard) {
 		fmt.Fprintf(output, "Discarded: commit %s of repository %s; %s %s\n", rewind.LostTip, discard.Repository, rewind.Ref, outcome)
 	}
 	for _, tip := range discard.KeptTips {
-		fmt.Fprintf(output, "Kept: commit %s of repository %s is on no branch. On its branch, run:\n"+
-			"  git fetch origin %[1]s && git merge %[1]s && git push\n", tip, discard.Repository)
+		fmt.Fprintf(output, "Kept: commit %s of repository %s is on no branch. List it and its kept ancestors:\n"+
+			"  git fetch origin && git fetch origin %[1]s && git log --graph %[1]s --not --remotes\n", tip, discard.Repository)
+	}
+	if len(discard.KeptTips) > 0 {
+		fmt.Fprint(output, "One list can have commits of several branches, and no record says which. Ask their authors if in doubt.\n"+
+			"On each branch, merge only the newest COMMIT that was pushed to it:  git pull && git merge COMMIT && git push\n"+
+			"If that BRANCH is deleted, create it again:  git push origin COMMIT:refs/heads/BRANCH\n")
 	}
 }
 
