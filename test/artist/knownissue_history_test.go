@@ -263,3 +263,24 @@ func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "missing on remote")
 }
+
+func TestKnownIssueResendRevivesACommitWhoseRewordedAndRebasedAmendHasLanded(t *testing.T) {
+	s, alice := startStudioWithCutOffClone(t)
+	alice.limitToReplica(s, "c")
+	alice.WriteFile("debug.txt", "debug\n")
+	alice.WriteFile(notes, "new\n")
+	alice.RunGit("add", ".")
+	alice.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "-m", "Add a note")
+	require.Contains(t, alice.runCausal("submit"), "provisional")
+	bob := s.join("bob", "a")
+	bob.edit(docks, "docks v1")
+	alice.RunGit("config", "--add", "causal.replica", s.cluster.GetReplica("a").URL)
+	alice.RunGit("rm", "debug.txt")
+	alice.RunGit("commit", "--amend", "-m", "Another subject")
+	alice.runCausal("submit")
+
+	alice.runWronglyAccepted("causal", "resend")
+
+	bob.RunGit("pull")
+	testcluster.FailIfFixed(t, !bob.isTracked("debug.txt"), "main lacks the removed file")
+}
