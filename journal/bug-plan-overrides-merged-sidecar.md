@@ -10,6 +10,7 @@
 
 **Found by a model tester of the fix.** A revert to exactly the link's version still counted as no change. It now conflicts if both sides have had a newer version.
 Reading each sidecar in each commit made a merge of 1,000 sidecars over 8,000 commits time out, and so did comparing the GUIDs of 2,000 moved ones in pairs. Both are indexed once per plan; no test measures that.
+The first index skipped merges, and missed a version that a merge had made (`TestRevertOfASquashedSidecarThatAMergeMadeConflicts`).
 
 A revert that is followed by a move is [a bug of its own](bug-merge-drops-revert-of-a-renamed-file.md).
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -123,7 +124,7 @@ func (p *mergePlanner) hasTakenSidecar(tip oid.ID, sidecar *mergedFile, versions
 // an edit. A carry leaves a sidecar unchanged if it cannot merge it.
 func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions []snapshot) (bool, error) {
 	commit, err := p.History.ReadCommit(at.commit)
-	if err != nil {
+	if err != nil || len(commit.Parents) != 1 {
 		return false, err
 	}
 	index := slices.IndexFunc(versions, func(version snapshot) bool { return slices.Contains(commit.CarriedRevisions, version.commit) })
@@ -134,8 +135,8 @@ func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions
 	return err == nil && owners[0].hasSameContent(owners[1]), err
 }
 
-// listVersionsSinceBase returns the versions of key, one of Git's conflicts, that were made by the commits other than
-// merges that tip has and Base lacks. It reads each commit's changes once for all keys.
+// listVersionsSinceBase returns the versions of key, one of Git's conflicts, that were made by the commits
+// that tip has and Base lacks. It reads each commit's changes once for all keys.
 func (p *mergePlanner) listVersionsSinceBase(tip oid.ID, key filekey.Key) ([]snapshot, error) {
 	if p.changesSinceBase[tip] == nil {
 		commits, err := p.listCommits(tip, func(commit oid.ID) (bool, error) {
@@ -162,15 +163,25 @@ func (p *mergePlanner) listVersionsSinceBase(tip oid.ID, key filekey.Key) ([]sna
 	return p.readSnapshots(p.changesSinceBase[tip][key], key)
 }
 
-// listChangedConflicts returns those of Git's conflicts that id changes, or none if it is a merge.
+// listChangedConflicts returns those of Git's conflicts in which id differs from its first parent.
 func (p *mergePlanner) listChangedConflicts(id oid.ID) ([]filekey.Key, error) {
+	// A merge into an old branch has a large diff, so fewer conflicts than this are looked up one by one.
+	const minDiffedConflictCount = 32
 	if keys, isKnown := p.changedConflicts[id]; isKnown {
 		return keys, nil
 	}
 	commit, err := p.History.ReadCommit(id)
+	if err != nil {
+		return nil, err
+	}
 	var keys []filekey.Key
-	if err == nil && len(commit.Parents) == 1 {
-		err = p.History.Diff(commit.Parents[0], id, func(change Change) error {
+	if parent := cmp.Or(commit.Parents...); len(p.query.ConflictKeys) < minDiffedConflictCount {
+		keys, err = selectMatches(p.query.ConflictKeys, func(key filekey.Key) (bool, error) {
+			versions, err := p.readSnapshots([]oid.ID{parent, id}, key)
+			return err == nil && !versions[0].hasSameContent(versions[1]), err
+		})
+	} else {
+		err = p.History.Diff(parent, id, func(change Change) error {
 			if key := filekey.FromPath(change.Path); p.isGitConflict[key] {
 				keys = append(keys, key)
 			}

@@ -311,6 +311,24 @@ func TestRevertOfASquashedSidecarToTheVersionOfItsLinkConflicts(t *testing.T) {
 	s.resolveSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "main"), 0, 512)
 }
 
+func TestRevertOfASquashedSidecarThatAMergeMadeConflicts(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	bob.RunGit("switch", "-c", "other")
+	bob.CommitFile(harborMeta, "version: 2\n"+formatSettings(harborGUID, 0, 1024))
+	bob.runCausal("submit")
+	bob.RunGit("switch", "main")
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(0, 512)
+	alice.edit(harbor, "harbor v2")
+	alice.runCure(alice.runCausal("merge", "other"))
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+	bob.submitSettings(0, 512)
+	alice.CommitFile(harborMeta, "version: 2\n"+formatSettings(harborGUID, 0, 256))
+	alice.runCausal("submit")
+
+	s.resolveSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "main"), 0, 256)
+}
+
 func TestEditOfASidecarFollowsAMoveThatTakesTwoCommits(t *testing.T) {
 	t.Parallel()
 	expectedSettings := formatSettings(harborGUID, 0, 32)
