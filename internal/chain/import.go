@@ -28,6 +28,8 @@ type departure struct {
 	branches []string
 	// edit, if it is set and has landed, makes this no fork.
 	edit importedEdit
+	// tip is the file at the tip of the branch. It is set if edit is.
+	tip snapshot
 }
 
 // importPusher is no user's login. The edits of an import are not those of the admin who runs it, so no lock permits them.
@@ -153,7 +155,7 @@ func (i *importer) noteBranchDeparture(found departure, branch BranchPlan) error
 	if position, err := chain.getPosition(tip); err != nil || position != OffChain {
 		return err
 	}
-	found.edit.fileContent = fileContent{found.file, tip.getContent()}
+	found.tip, found.edit.fileContent = tip, fileContent{found.file, tip.getContent()}
 	if found.edit.commit, err = i.findEditCommit(branch.NewTip, found.edit.fileContent); err != nil || found.edit.commit.IsZero() {
 		return err
 	}
@@ -235,7 +237,10 @@ func (i *importer) settleForks() ([]Fork, error) {
 			return nil, err
 		}
 	}
-	i.departures = slices.DeleteFunc(i.departures, func(found departure) bool { return i.landedEdits[found.edit] })
+	var err error
+	if i.departures, err = selectMatches(i.departures, i.isForkedDeparture); err != nil {
+		return nil, err
+	}
 	i.addSplitMoveDepartures()
 	var forks []Fork
 	indexes := map[FileID]int{}
@@ -268,6 +273,16 @@ func (i *importer) settleForks() ([]Fork, error) {
 		forks[index].Branches = slices.Compact(slices.Sorted(slices.Values(fork.Branches)))
 	}
 	return forks, nil
+}
+
+// isForkedDeparture reports whether found.edit has neither landed nor become a link through a branch that was checked later.
+// An absent path identifies no link.
+func (i *importer) isForkedDeparture(found departure) (bool, error) {
+	if isLanded := i.landedEdits[found.edit]; isLanded || found.edit.content.IsZero() || !i.editedFiles.contains(found.file) {
+		return !isLanded, nil
+	}
+	position, err := i.chains[found.file].getPosition(found.tip)
+	return position == OffChain, err
 }
 
 // addBrokenMoveDepartures forks each file that shares a move with an unlanded new link of found.file. A source

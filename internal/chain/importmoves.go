@@ -33,7 +33,12 @@ func (e *evaluation) noteCarriedMoves(step *step) error {
 	var chains []*fileChain
 	var candidates []Change
 	for _, file := range step.pending {
-		if file.change.result.isAbsent() {
+		if !file.change.result.isAbsent() {
+			continue
+		}
+		if isCarried, err := e.carriesHeadMove(step, file.chain); err != nil {
+			return err
+		} else if !isCarried {
 			chains = append(chains, file.chain)
 			candidates = append(candidates, Change{Path: file.change.getPath(), OldBlob: file.change.parents[0].getContent()})
 		}
@@ -74,6 +79,19 @@ func (e *evaluation) noteCarriedMoves(step *step) error {
 		}
 	}
 	return err
+}
+
+// carriesHeadMove reports whether the head of source is part of a move whose destination step creates.
+// Another new file with the content of source is then a copy.
+func (e *evaluation) carriesHeadMove(step *step, source *fileChain) (bool, error) {
+	move, err := e.readMove(source, source.record.Head)
+	if err != nil || move == nil {
+		return false, err
+	}
+	return slices.ContainsFunc(move.ListDestinations(source.record.Head.Move.MoveRole), func(destination MoveMember) bool {
+		changes := step.changes.byKey[destination.Key]
+		return len(changes) > 0 && changes[0].OldBlob.IsZero()
+	}), nil
 }
 
 func (e *evaluation) addSplitMove(step *step, source, destination *fileChain, destinationPath string) {
