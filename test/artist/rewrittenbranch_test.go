@@ -303,3 +303,21 @@ func TestSubmitAcceptsWorkAfterTheOriginalsOfAPushedRebaseWereMergedAgain(t *tes
 	alice.RunGit("commit", "--amend", "--message", "Reword")
 	alice.expectRewriteRefusal()
 }
+
+func TestForcedPushKeepsThePushedEditAfterARescueSquashesTheMergeOfTheOriginals(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.startBranch("alice", "props", "main"), s.join("bob", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.CommitFile(notes, "alice\n")
+	alice.runCausal("submit")
+	bob.CommitFile(notes, "bob\n")
+	bob.runCausal("submit")
+	alice.RunGit("fetch")
+	alice.RunGit("rebase", "--strategy-option=theirs", "origin/main")
+	alice.RunGit("merge", "--no-edit", "origin/props")
+
+	alice.runCausal("rescue", harbor, notes)
+	alice.RunGit("push", "--force-with-lease")
+
+	s.expectPushed("props", harbor, "harbor v1")
+}

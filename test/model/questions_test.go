@@ -46,6 +46,10 @@ func (c *workingCopy) runConfirmingChanges(command string, environment ...string
 		if finished.exitCode == 0 || match[1] != confirmChangesLabel {
 			continue
 		}
+		// Staging confirms no staged change, so the advice is the same submit with more paths.
+		if strings.HasPrefix(match[2], finished.failedCommand+" ") && c.hasSwitchedWithIndexOfCommit() {
+			return c.run(match[2], environment...), ""
+		}
 		if needless := c.checkConfirmation(match[2]); needless != "" {
 			return finished, needless
 		}
@@ -53,6 +57,14 @@ func (c *workingCopy) runConfirmingChanges(command string, environment ...string
 		return c.run(match[2]+" && "+command[start:], environment...), ""
 	}
 	return finished, ""
+}
+
+// hasSwitchedWithIndexOfCommit reports whether a switch was the last move of HEAD, and has kept staged changes, such as
+// those of "git merge --squash", that give the index another commit's tree. An interrupted pull leaves the same state.
+func (c *workingCopy) hasSwitchedWithIndexOfCommit() bool {
+	indexTree := c.mustRun("git write-tree")
+	return strings.HasPrefix(c.mustRun("git reflog -1 --format=%gs"), "checkout: ") &&
+		indexTree != c.mustRun("git rev-parse 'HEAD^{tree}'") && strings.Contains(c.mustRun("git log --all --format=%T"), indexTree)
 }
 
 // checkConfirmation returns "" if each path that command stages is in ownChanges, and is absent or has a commit's version.

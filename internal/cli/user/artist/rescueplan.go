@@ -250,11 +250,11 @@ func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired repair) 
 // user has rewritten. The rescue removes the copies of those changes, so a forced push of tip would drop them.
 func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (oid.ID, error) {
 	workingCopy := p.session.workingCopy
-	rewritten, err := workingCopy.FindDroppedCommits(ctx, p.tip)
-	if err != nil || rewritten.Tip.IsZero() || tip == workingCopy.Head {
+	rewrittenTip, err := p.findRewrittenTip(ctx, tip)
+	if err != nil || rewrittenTip.IsZero() || tip == workingCopy.Head {
 		return tip, err
 	}
-	merge, err := workingCopy.MergeCommits(ctx, tip, rewritten.Tip)
+	merge, err := workingCopy.MergeCommits(ctx, tip, rewrittenTip)
 	if err != nil {
 		return tip, err
 	}
@@ -281,6 +281,24 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 		}
 		squash.omittedPaths = append(squash.omittedPaths, refusedPaths...)
 	}
+}
+
+// findRewrittenTip returns the newest pushed commit that the branch has had and tip lacks, or zero.
+// If the rescue has replaced a merge of such commits by a squash, HEAD still has them.
+func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.ID, error) {
+	workingCopy := p.session.workingCopy
+	rewritten, err := workingCopy.FindDroppedCommits(ctx, p.tip)
+	if err != nil || !rewritten.Tip.IsZero() || p.tip.IsZero() {
+		return rewritten.Tip, err
+	}
+	mergedTip, err := workingCopy.FindMergeBase(ctx, workingCopy.Head, p.tip)
+	if err != nil || mergedTip.IsZero() {
+		return oid.Zero, err
+	}
+	if isKept, err := workingCopy.IsAncestor(ctx, mergedTip, tip); err != nil || isKept {
+		return oid.Zero, err
+	}
+	return mergedTip, nil
 }
 
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.
