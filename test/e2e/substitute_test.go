@@ -168,11 +168,21 @@ func TestFullReplicaSkipsAFullPeerIfItsSubstituteIsPaused(t *testing.T) {
 	cluster.GetReplica("a").Pause()
 	defer cluster.GetReplica("a").Resume()
 
-	_, _, err := bob.CheckFiles(t.Context(), check)
+	reply, _, err := bob.CheckFiles(t.Context(), check)
 
-	if err != nil { // If a was the leader, a slow election can cause another refusal.
-		require.NotContains(t, err.Error(), "replica b is full")
+	// If a was the leader, a slow election can leave c without a majority, and so without a substitute.
+	if err != nil {
+		if api.GetCode(err) != api.CodeNoQuorum {
+			testcluster.RequireCode(t, err, api.CodeUnavailable)
+			require.ErrorContains(t, err, "The disk of replica c is full. Tell an admin")
+		}
+		testcluster.WaitUntil(t, "the repeated request succeeds", func() bool {
+			reply, _, err = bob.CheckFiles(t.Context(), check)
+			return err == nil
+		})
 	}
+	require.Len(t, reply.Files, 1)
+	require.Equal(t, mapPath, reply.Files[0].Path)
 }
 
 func TestFullReplicaWithdrawsALockOfUnknownOutcome(t *testing.T) {
