@@ -207,3 +207,32 @@ func TestResendRepeatsADiscardedForcedUpdate(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, missing)
 }
+
+func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	tipsByBranch := map[string]string{}
+	for _, branch := range []string{"abandoned", "feature"} {
+		w.alice.RunGit("switch", "-c", branch, "main")
+		tipsByBranch[branch] = w.alice.CommitFile(branch+".txt", "stored\n")
+		w.alice.RunGit("push", "origin", branch)
+	}
+	w.alice.RunGit("switch", "main")
+	w.alice.RunGit("push", "origin", ":abandoned", "main:refs/heads/landed")
+	losePushes(t, cluster, w, w.revision, func() {
+		w.alice.RunGit("merge", "--no-edit", "feature")
+		w.alice.RunGit("push", "origin", "main")
+		w.alice.RunGit("push", "origin", ":feature", ":landed")
+	})
+
+	output := runRecover(t, cluster, "a", "--discard-absent")
+	cluster.Restart("a")
+
+	require.Equal(t, 1, strings.Count(output, "Kept:"), output)
+	require.Contains(t, output, "Kept: commit "+tipsByBranch["feature"])
+	_, advice, _ := strings.Cut(output, "  git fetch")
+	advice, _, _ = strings.Cut(advice, "\n")
+	w.Clone("bob", "a").Run("sh", "-c", "git fetch"+advice)
+	require.FileExists(t, w.Clone("carol", "a").GetPath("feature.txt"))
+}

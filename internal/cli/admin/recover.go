@@ -130,6 +130,10 @@ func printDiscard(output io.Writer, discard recovery.Discard) {
 			"On each branch, merge only the newest COMMIT that was pushed to it:  git pull && git merge COMMIT && git push\n"+
 			"If that BRANCH is deleted, create it again:  git push origin COMMIT:refs/heads/BRANCH\n")
 	}
+	for _, branch := range discard.DeletedBranches {
+		fmt.Fprintf(output, "Kept: commit %s of repository %s was the tip of the deleted %s. If a discarded commit had merged it, run on that commit's branch:\n"+
+			"  git fetch origin %[1]s && git merge %[1]s && git push\n", branch.Tip, discard.Repository, branch.Name)
+	}
 }
 
 func printRecoverySteps(output io.Writer, report recovery.Report) {

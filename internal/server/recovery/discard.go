@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -21,6 +23,8 @@ type Discard struct {
 	Rewinds    []Rewind
 	// KeptTips reach the accepted commits that the store has and that no ref has any longer.
 	KeptTips []oid.ID
+	// DeletedBranches were deleted after the first lost push, so a lost commit may have merged them.
+	DeletedBranches []state.Ref
 }
 
 // Rewind is a ref whose tip was lost. NewTip is zero if the ref was deleted.
@@ -91,6 +95,9 @@ func (d *discarder) editState(ctx context.Context) error {
 		return err
 	}
 	if err := d.markUndoneRemovals(); err != nil {
+		return err
+	}
+	if d.DeletedBranches, err = d.listDeletedBranches(); err != nil {
 		return err
 	}
 	isReachable, err := d.retireUnreachableCommits(ctx, roots)
@@ -168,6 +175,42 @@ func (d *discarder) markUndoneRemovals() error {
 		}
 	}
 	return nil
+}
+
+// listDeletedBranches returns the branches that were deleted since the first lost push, and whose stored tip their trunk lacks now.
+func (d *discarder) listDeletedBranches() (branches []state.Ref, _ error) {
+	view, firstLostSequence := d.txn.GetView(), uint64(math.MaxUint64)
+	scopes := slices.Collect(d.keys.Scopes().Scan(view))
+	for commit := range view.ScanMemberCommits(d.Repository) {
+		if !d.isLost(commit) {
+			continue
+		}
+		for _, scope := range scopes {
+			if sequence := d.keys.Membership(scope.Name, commit).GetVersion(view); sequence != 0 {
+				firstLostSequence = min(firstLostSequence, sequence)
+			}
+		}
+	}
+	for entry := range view.ScanAudit(d.Repository, 0) {
+		if entry.Sequence < firstLostSequence {
+			break
+		}
+		tip, err := oid.Parse(entry.OldTip)
+		if err != nil || entry.Action != repo.ActionDeleteRef || !strings.HasPrefix(entry.Ref, state.BranchPrefix) || d.isLost(tip) {
+			continue
+		}
+		scope, _ := d.keys.Scope(entry.Scope).Get(d.txn)
+		isLanded := false
+		if trunk, exists := d.keys.Ref(scope.Trunk).Get(d.txn); exists {
+			if isLanded, err = d.git.IsAncestor(tip, trunk.Tip); err != nil {
+				return nil, err
+			}
+		}
+		if !isLanded {
+			branches = append(branches, state.Ref{Name: entry.Ref, Tip: tip})
+		}
+	}
+	return branches, nil
 }
 
 // findEarlierRef returns the ref with its last served tip, which is zero if there is none.
