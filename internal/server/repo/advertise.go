@@ -104,11 +104,12 @@ func (s *session) recordFetch() {
 	}
 }
 
-// isReplayBlocked reports that the replay of one of entries has failed although there is a majority, so it may wait indefinitely.
+// isReplayBlocked reports that the replay of one of entries keeps failing although there is a majority, so it may wait indefinitely.
+// A transient failure does not count, because "git pull --rebase" drops the commits of an omitted tip from the local branch.
 func (s *Service) isReplayBlocked(entries []*pushjournal.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry *pushjournal.Entry) bool {
-		_, hasFailed := s.replay.getFailure(entry)
-		return hasFailed
+		failure, _ := s.replay.getFailure(entry)
+		return failure.isSuspended || failure.retryDelay >= maxReplayRetryDelay
 	}) && s.canReplay()
 }
 

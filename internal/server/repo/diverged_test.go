@@ -211,6 +211,8 @@ func TestFetchCountsAsContactWhileAReplayKeepsFailing(t *testing.T) {
 		return strings.Contains(cluster.GetReplica("c").ReadLog(), temporaryDirectory)
 	})
 	bob.RunExpectingFailure("newer edit", "git", "lfs", "lock", harborMap)
+	// The user is not bob, since a ref listing counts as contact.
+	waitForAdvertisedMain(t, carol, alice.GetRevision("HEAD"))
 
 	bob.RunGit("pull")
 

@@ -1,7 +1,9 @@
 package repo_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,6 +27,14 @@ func healAndReplay(cluster *testcluster.Cluster, cloneOfC *testcluster.Shell) {
 	cluster.Heal()
 	cluster.WaitForReplicas("a", "b", "c")
 	cloneOfC.RunGit("ls-remote", "origin")
+}
+
+// waitForAdvertisedMain returns once no provisional push hides committedTip at the clone's replica.
+func waitForAdvertisedMain(t *testing.T, clone *testcluster.Shell, committedTip string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "main is advertised at "+committedTip, func() bool {
+		return strings.HasPrefix(clone.RunGit("ls-remote", "origin", "refs/heads/main"), committedTip)
+	})
 }
 
 func TestReplayDoesNotRecreateABranchThatTheMajorityDeleted(t *testing.T) {
@@ -80,7 +90,7 @@ func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	require.Contains(t, alice.RunGit("ls-remote", "origin", "side"), side)
 	carol.RunGit("switch", "main")
 	carol.CommitFile("third.txt", "third\n")
-	// The waiting push does not hide the committed tip.
+	waitForAdvertisedMain(t, carol, alice.GetRevision("HEAD"))
 	carol.RunGit("pull", "--no-rebase", "--no-edit")
 	requireContent(t, carol, script, "one\n2\n3\n4\n5\n6\n7\n8\nnine\n")
 	refusal := carol.RunExpectingFailure("failed to replay the provisional push of carol to main", "git", "push")
@@ -90,6 +100,45 @@ func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
 	waitForCommitOnMain(t, alice, dependent)
 	require.Empty(t, listDiverged(t, repository, ""))
+}
+
+func TestFetchHasTheProvisionalTipAfterOneFailedReplay(t *testing.T) {
+	t.Parallel()
+	gitPath, err := exec.LookPath("git")
+	require.NoError(t, err)
+	// The first line merge fails. The second blocks until the directory "blocked" is removed.
+	directory := t.TempDir()
+	wrapper := fmt.Sprintf(`#!/bin/sh
+case "$*" in *merge-file*)
+	mkdir '%[1]s/failed' 2>/dev/null && kill -KILL $$
+	mkdir '%[1]s/retried' 2>/dev/null && mkdir '%[1]s/blocked'
+	while [ -d '%[1]s/blocked' ]; do sleep 0.1; done
+esac
+exec '%[2]s' "$@"
+`, directory, gitPath)
+	// A child process writes the executable, so that no concurrent fork inherits a writable descriptor (ETXTBSY).
+	testcluster.NewShell(t).Run("sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", wrapper, filepath.Join(directory, "git"))
+	cluster := testcluster.Start(t, testcluster.Options{
+		ProxyAllLinks: true, GetEnvironment: func(string) []string { return []string{"PATH=" + directory + ":" + os.Getenv("PATH")} },
+	})
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	commit := carol.CommitFile(script, "one\n2\n3\n4\n5\n6\n7\n8\n9\n")
+	pushProvisionally(t, carol, "main")
+	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	alice.RunGit("push")
+	cluster.Heal()
+	testcluster.WaitUntil(t, "the second attempt has started", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "blocked"))
+		return err == nil
+	})
+
+	carol.RunGit("pull", "--rebase")
+
+	require.NoError(t, os.Remove(filepath.Join(directory, "blocked")))
+	require.Equal(t, commit, carol.GetRevision("HEAD"))
+	waitForCommitOnMain(t, alice, commit)
 }
 
 func TestUnrelatedPushesLandAfterAProvisionalPushThatConflicts(t *testing.T) {
