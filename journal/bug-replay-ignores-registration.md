@@ -6,6 +6,6 @@
 
 **Cause.** `ParentScope`, which is that replica's guess, outranked the registration.
 
-**Fix.** The registration comes first. Later provisional pushes of that branch from the same partition then diverge, since they were checked in another scope.
+**Fix.** The registration comes first. For later pushes of that branch, see [the remainder](bug-second-push-of-registered-branch-diverges.md).
 
 **Test.** `TestReplayKeepsTheScopeThatThePusherRegisteredAtTheMajority`.

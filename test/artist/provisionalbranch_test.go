@@ -175,11 +175,42 @@ func TestReplayKeepsTheScopeThatThePusherRegisteredAtTheMajority(t *testing.T) {
 	connected.runCausal("setup")
 	connected.RunGit("switch", "-c", "hotfix")
 	connected.runCausal("lock", harbor)
-	bob.CommitFile("fix.txt", "fix\n")
-	require.Contains(t, bob.RunGit("push", "origin", "hotfix"), "provisional")
+	for _, path := range []string{"first.txt", "second.txt"} {
+		bob.CommitFile(path, "fix\n")
+		require.Contains(t, bob.RunGit("push", "origin", "hotfix"), "provisional")
+	}
 
 	s.reconnectOfficeC()
 
 	s.expectReleaseScope("hotfix")
 	require.Contains(t, bob.RunGit("ls-remote", "origin", "hotfix"), bob.GetRevision("HEAD"))
+}
+
+func TestReplayDoesNotGuessTheScopeOfABranchFromAReleaseThatItsReplicaLacked(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice, bob, carol := s.Clone("alice", "a"), s.Clone("bob", "c"), s.joinWithClone("carol", "c")
+	s.cutOffOfficeC(carol)
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+	alice.CommitFile("next.txt", "next\n")
+	alice.RunGit("push")
+	bob.RunGit("fetch", s.GetURL("a"), "release:hotfix")
+	bob.RunGit("switch", "hotfix")
+	commit := bob.CommitFile("fix.txt", "fix\n")
+	require.Contains(t, bob.RunGit("push", "origin", "hotfix"), "provisional")
+	// A submit names the scope of the parent branch, so it is not ambiguous.
+	carol.RunGit("switch", "-c", "feature")
+	carol.CommitFile("feature.txt", "feature\n")
+	carol.runCausal("submit")
+
+	s.reconnectOfficeC()
+
+	require.Empty(t, bob.RunGit("ls-remote", "--heads", "origin", "hotfix"))
+	diverged, _, err := s.NewClient("admin", "c").ListDiverged(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, diverged, 1)
+	require.Equal(t, commit, diverged[0].Revision)
+	bob.RunExpectingFailure("-o scope=release", "git", "push", "origin", "hotfix")
+	bob.RunGit("push", "-o", "scope=release", "origin", "hotfix")
+	s.expectReleaseScope("hotfix")
 }

@@ -48,6 +48,9 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
 		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope, IsOverwrite: attempt.options.overwrite,
 	}}
+	if attempt.options.parentScope == "" {
+		push.ScopeSequence = attempt.startSequence
+	}
 	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
 	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/treemerge"
@@ -109,7 +110,9 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 	attempt.journaledScopes = map[string]string{}
 	attempt.hasUncheckedMerges = !entry.IsOverwrite
 	for index, update := range entry.Updates {
-		attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
+		if !s.isDefaultScopeOutdated(entry, update) {
+			attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
+		}
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
 		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
 		if err == nil {
@@ -129,7 +132,40 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 			)
 		}
 	}
-	return attempt, attempt.evaluate(s)
+	if err := attempt.evaluate(s); err != nil {
+		return attempt, err
+	}
+	s.recordScopeOverrides(entry, attempt.plan)
+	return attempt, nil
+}
+
+// isDefaultScopeOutdated reports that update creates a branch for which its replica inferred chain.DefaultScope
+// without knowing every scope. The pusher may have fetched a newer scope's trunk from another replica.
+func (s *session) isDefaultScopeOutdated(entry *pushjournal.Entry, update pushjournal.Update) bool {
+	if entry.ScopeSequence == 0 || !update.OldTip.IsZero() || update.NewBranchScope != chain.DefaultScope {
+		return false
+	}
+	for scope := range s.keys.Scopes().Scan(s.view) {
+		if s.keys.Scope(scope.Name).GetVersion(s.view) > entry.ScopeSequence {
+			return true
+		}
+	}
+	return false
+}
+
+// recordScopeOverrides marks each branch that plan creates in a scope other than its NewBranchScope in entry.
+func (s *session) recordScopeOverrides(entry *pushjournal.Entry, plan *chain.Plan) {
+	for _, update := range entry.Updates {
+		if update.NewBranchScope != "" && slices.ContainsFunc(plan.Branches, func(branch chain.BranchPlan) bool {
+			return state.BranchPrefix+branch.Branch == string(update.Ref) && branch.OldTip.IsZero() && branch.Scope != update.NewBranchScope
+		}) {
+			s.getScopeOverrideKey(update).Put(s.txn, state.Marker{})
+		}
+	}
+}
+
+func (s *session) getScopeOverrideKey(update pushjournal.Update) state.Key[state.Marker] {
+	return s.keys.ScopeOverride(string(update.Ref), s.getStatus().Name, update.DeletionVersion)
 }
 
 // formatKeptRef names the ref that keeps the commits of one update of entry.
@@ -146,7 +182,9 @@ func (h *history) isRewritten(update pushjournal.Update) bool {
 	refName := string(update.Ref)
 	if update.NewBranchScope != "" {
 		if branch, exists := h.keys.Branch(refName).Get(h.txn); exists && branch.Scope != update.NewBranchScope {
-			return true
+			if _, isOverridden := h.getScopeOverrideKey(update).Get(h.txn); !isOverridden {
+				return true
+			}
 		}
 	}
 	// Epoch 0 is a new branch, or one that an earlier journal entry created.

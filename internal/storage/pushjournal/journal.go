@@ -44,6 +44,9 @@ type Entry struct {
 	// Scope is the value of the push option "scope".
 	Scope   string   `json:"scope,omitempty"`
 	Updates []Update `json:"updates"`
+	// ScopeSequence is the sequence number of the state from which each NewBranchScope was inferred.
+	// It is 0 if the push had the option "parent-scope".
+	ScopeSequence uint64 `json:"scope_sequence,omitempty"`
 	// IsOverwrite reports the push option "overwrite". In a replay it allows only a merge that drops a revert.
 	IsOverwrite bool `json:"is_overwrite,omitempty"`
 	// LFSObjects are referenced by neither the replicated state nor an earlier entry.

@@ -232,6 +232,12 @@ func (r RepositoryKeys) UndoneRemoval(refName string, sequence uint64) Key[Marke
 	return r.epoch("undone", refName, strconv.FormatUint(sequence, 10))
 }
 
+// ScopeOverride exists if a replay at replicaName created refName in a scope other than the journaled one.
+// deletionVersion is the version of BranchDeletion at that time.
+func (r RepositoryKeys) ScopeOverride(refName, replicaName string, deletionVersion uint64) Key[Marker] {
+	return r.epoch("override", refName, replicaName, strconv.FormatUint(deletionVersion, 10))
+}
+
 // TrunkLanding is rewritten when a scope's trunk is created, forced or imported, which can land any link. It guards a retract.
 func (r RepositoryKeys) TrunkLanding(scope string) Key[Marker] { return r.epoch("landing", scope) }
 
