@@ -49,6 +49,7 @@ func (s *Service) commitOnce(
 	}
 	request, pauser := newReplayRequest(entry), s.newSubmitPauser(ctx, entry.Repository)
 	defer pauser.resume()
+	transfers := replayTransfers{}
 	attempt := func(txn *state.Txn) error {
 		marker := request.getKeys().ReplayedPush(entry.ID)
 		if _, isReplayed := marker.Get(txn); isReplayed {
@@ -64,6 +65,7 @@ func (s *Service) commitOnce(
 		if err != nil {
 			return err
 		}
+		transfers.omitReplicatedObjects(entry, push)
 		refNames := make([]string, len(push.commands))
 		for index, command := range push.commands {
 			refNames[index] = command.Ref
@@ -75,6 +77,22 @@ func (s *Service) commitOnce(
 		_, err := s.database.Update(ctx, attempt)
 		return err
 	})
+}
+
+// replayTransfers has, by push id, the attempt that replicates an entry's objects. Later attempts run inside a pause of the branch.
+type replayTransfers map[string]*pushAttempt
+
+// omitReplicatedObjects excludes from the replication of attempt what an earlier attempt on entry has put on a majority.
+func (t replayTransfers) omitReplicatedObjects(entry *pushjournal.Entry, attempt *pushAttempt) {
+	if attempt.packed == nil || !attempt.packed.needsReplication {
+		return
+	}
+	earlier := t[entry.ID]
+	if earlier == nil || earlier.packed.needsReplication || earlier.packed.gcEpoch != attempt.packed.gcEpoch {
+		t[entry.ID] = attempt
+		return
+	}
+	attempt.packed.boundary = append(attempt.packed.boundary, listNewTips(earlier.commands)...)
 }
 
 // newReplayRequest requires the entry's token: nothing proves that a provisional push preceded a revocation elsewhere.

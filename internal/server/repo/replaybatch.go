@@ -30,6 +30,7 @@ type replayBatch struct {
 	entries    []*pushjournal.Entry
 	timeLimit  time.Duration
 	pauser     *submitPauser
+	transfers  replayTransfers
 	// includedCount is the number of entries that the latest evaluation covered.
 	includedCount int
 }
@@ -41,7 +42,7 @@ func (s *Service) replayTogether(ctx context.Context, due []*pushjournal.Entry) 
 	if err != nil {
 		return nil
 	}
-	batch := &replayBatch{service: s, repository: repository, timeLimit: maxReplayBatchTime}
+	batch := &replayBatch{service: s, repository: repository, timeLimit: maxReplayBatchTime, transfers: replayTransfers{}}
 	for _, entry := range due {
 		if entry.Repository != due[0].Repository {
 			continue
@@ -79,6 +80,7 @@ func (b *replayBatch) evaluate(ctx context.Context, txn *state.Txn) error {
 			break
 		}
 		b.includedCount++
+		b.transfers.omitReplicatedObjects(entry, attempt)
 		for _, command := range attempt.commands {
 			pendingTips[command.Ref] = command.New
 		}

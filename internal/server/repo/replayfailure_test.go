@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -102,25 +103,78 @@ func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	require.Empty(t, listDiverged(t, repository, ""))
 }
 
-func TestFetchHasTheProvisionalTipAfterOneFailedReplay(t *testing.T) {
-	t.Parallel()
+// startClusterWithBlockedMerge kills the first line merge if failsOnce is set. The next one creates blockedDirectory, and waits for its removal.
+func startClusterWithBlockedMerge(t *testing.T, failsOnce bool) (_ *testcluster.Cluster, blockedDirectory string) {
+	t.Helper()
 	gitPath, err := exec.LookPath("git")
 	require.NoError(t, err)
-	// The first line merge fails. The second blocks until the directory "blocked" is removed.
 	directory := t.TempDir()
 	wrapper := fmt.Sprintf(`#!/bin/sh
 case "$*" in *merge-file*)
-	mkdir '%[1]s/failed' 2>/dev/null && kill -KILL $$
-	mkdir '%[1]s/retried' 2>/dev/null && mkdir '%[1]s/blocked'
+	%[3]t && mkdir '%[1]s/failed' 2>/dev/null && kill -KILL $$
+	mkdir '%[1]s/started' 2>/dev/null && mkdir '%[1]s/blocked'
 	while [ -d '%[1]s/blocked' ]; do sleep 0.1; done
 esac
 exec '%[2]s' "$@"
-`, directory, gitPath)
+`, directory, gitPath, failsOnce)
 	// A child process writes the executable, so that no concurrent fork inherits a writable descriptor (ETXTBSY).
 	testcluster.NewShell(t).Run("sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", wrapper, filepath.Join(directory, "git"))
 	cluster := testcluster.Start(t, testcluster.Options{
 		ProxyAllLinks: true, GetEnvironment: func(string) []string { return []string{"PATH=" + directory + ":" + os.Getenv("PATH")} },
 	})
+	blockedDirectory = filepath.Join(directory, "blocked")
+	t.Cleanup(func() { _ = os.Remove(blockedDirectory) })
+	return cluster, blockedDirectory
+}
+
+func waitForBlockedMerge(t *testing.T, blockedDirectory string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "a line merge is blocked", func() bool {
+		_, err := os.Stat(blockedDirectory)
+		return err == nil
+	})
+}
+
+func TestReplaySendsItsObjectsOnceDespiteAConflict(t *testing.T) {
+	t.Parallel()
+	cluster, blockedDirectory := startClusterWithBlockedMerge(t, false)
+	// Retransmitted datagrams would count as sent bytes.
+	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.BlocksUDP = true })
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	for index := range 8 {
+		carol.CommitFile(fmt.Sprintf("large%d.txt", index), generateLargeText())
+	}
+	commit := carol.CommitFile(script, "one\n2\n3\n4\n5\n6\n7\n8\n9\n")
+	pushProvisionally(t, carol, "main")
+	packs, _ := filepath.Glob(filepath.Join(cluster.GetReplica("c").DataDirectory, "provisional", "*", "*.pack"))
+	require.Len(t, packs, 1)
+	pack, err := os.Stat(packs[0])
+	require.NoError(t, err)
+	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	alice.RunGit("push")
+	cluster.Heal()
+	waitForBlockedMerge(t, blockedDirectory)
+	alice.CommitFile("later.txt", "later\n")
+	testcluster.WaitUntil(t, "alice has moved main during the first attempt", func() bool {
+		output, err := alice.TryRun("git", "push")
+		return err == nil && !strings.Contains(output, "provisional")
+	})
+	// Each attempt now waits for a, the only other voter.
+	require.NoError(t, cluster.GetReplica("b").Stop())
+	cluster.WaitForReplicas("a", "c")
+	earlierBytes := cluster.GetLink("c", "a").GetSentBytes()
+
+	require.NoError(t, os.Remove(blockedDirectory))
+
+	waitForCommitOnMain(t, alice, commit)
+	require.Less(t, cluster.GetLink("c", "a").GetSentBytes()-earlierBytes, pack.Size()*17/10)
+}
+
+func TestFetchHasTheProvisionalTipAfterOneFailedReplay(t *testing.T) {
+	t.Parallel()
+	cluster, blockedDirectory := startClusterWithBlockedMerge(t, true)
 	repository, _ := seedRepository(cluster)
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
 	cutOffReplicaC(cluster)
@@ -129,14 +183,11 @@ exec '%[2]s' "$@"
 	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
 	alice.RunGit("push")
 	cluster.Heal()
-	testcluster.WaitUntil(t, "the second attempt has started", func() bool {
-		_, err := os.Stat(filepath.Join(directory, "blocked"))
-		return err == nil
-	})
+	waitForBlockedMerge(t, blockedDirectory)
 
 	carol.RunGit("pull", "--rebase")
 
-	require.NoError(t, os.Remove(filepath.Join(directory, "blocked")))
+	require.NoError(t, os.Remove(blockedDirectory))
 	require.Equal(t, commit, carol.GetRevision("HEAD"))
 	waitForCommitOnMain(t, alice, commit)
 }
