@@ -170,7 +170,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 		delete(local.isHeld, key)
 	}
 	isKept := local.FindNeeded(local.isInUse)
-	remaining, err := local.RemoveSeparable(ctx, isKept, s.newResolver(ctx, branch.Scope))
+	remaining, err := local.RemoveSeparable(ctx, isKept, s.newCarryResolver(ctx, local, oid.Zero))
 	if err != nil {
 		return err
 	}

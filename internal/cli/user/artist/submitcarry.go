@@ -42,7 +42,7 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 		return local.IsEdited[key] || isMoved(string(key)) || (options.Land && isSelected)
 	}
 	result.isPublished = local.FindNeeded(isSubmitted)
-	result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
+	result.commit, err = local.Remove(ctx, result.isPublished, s.newCarryResolver(ctx, local, oid.Zero))
 	if err != nil {
 		return result, err
 	}
@@ -52,7 +52,7 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	}
 	if len(isRepeated) > 0 {
 		result.isPublished = local.FindNeeded(func(key filekey.Key) bool { return isSubmitted(key) || isRepeated[key] })
-		result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
+		result.commit, err = local.Remove(ctx, result.isPublished, s.newCarryResolver(ctx, local, oid.Zero))
 		if err != nil {
 			return result, err
 		}

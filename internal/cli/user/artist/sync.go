@@ -132,13 +132,13 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	}
 	// The new carry takes the unedited files again, as far as they are still needed.
 	isKept := local.FindNeeded(local.isEdited)
-	ownCommits, err := local.RemoveSeparable(ctx, isKept, s.newResolver(ctx, branch.Scope))
+	ownCommits, err := local.RemoveSeparable(ctx, isKept, s.newCarryResolver(ctx, local, oid.Zero))
 	if err != nil {
 		return err
 	}
 	isFirstSync := job.carriedScope == ""
 	job.carriedScope = branch.Scope
-	err = s.applyCarry(ctx, branch, plan, ownCommits)
+	err = s.applyCarry(ctx, local, plan, ownCommits)
 	if isObstructed(err) && tip != s.workingCopy.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
 		partial, planError := s.planReplacingCarry(ctx, local, s.workingCopy.SharedBase, paths)
@@ -152,7 +152,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then too.
 		if !needsPull && (len(partial.Files) > 0 || len(plan.Files) == 0) {
 			partial.tipPlan = &plan
-			err = s.applyCarry(ctx, branch, partial, ownCommits)
+			err = s.applyCarry(ctx, local, partial, ownCommits)
 		}
 	}
 	if err != nil {
@@ -327,12 +327,13 @@ func refuseUnpushableEdits(reports []FileReport, consequence string) error {
 }
 
 // applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
-func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryPlan, ownCommits oid.ID) error {
+func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carryPlan, ownCommits oid.ID) error {
+	branch := local.branch
 	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
 	if err != nil {
 		return err
 	}
-	target, integrated, err := s.integrateCarry(ctx, branch.Scope, plan.parent, files, ownCommits)
+	target, integrated, err := s.integrateCarry(ctx, local, plan.parent, files, ownCommits)
 	// A sidecar that conflicts with the user's unpushed commits keeps their version, as it does for pushed ones.
 	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
 		isConflicted := workcopy.MatchFiles(conflict.Paths)
@@ -346,7 +347,7 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 		}
 		if len(remaining) < len(files) {
 			files = remaining
-			target, integrated, err = s.integrateCarry(ctx, branch.Scope, plan.parent, files, ownCommits)
+			target, integrated, err = s.integrateCarry(ctx, local, plan.parent, files, ownCommits)
 		}
 	}
 	if err != nil {
@@ -372,7 +373,7 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 
 // integrateCarry returns the carry of files on parent, or parent if there are none, and ownCommits on top of that.
 func (s *Session) integrateCarry(
-	ctx context.Context, scope string, parent oid.ID, files []carry.File, ownCommits oid.ID,
+	ctx context.Context, local localCarries, parent oid.ID, files []carry.File, ownCommits oid.ID,
 ) (target, integrated oid.ID, err error) {
 	target = parent
 	if len(files) > 0 {
@@ -381,7 +382,7 @@ func (s *Session) integrateCarry(
 			return oid.Zero, oid.Zero, err
 		}
 	}
-	integrated, err = s.integrate(ctx, scope, ownCommits, target)
+	integrated, err = s.workingCopy.Integrate(ctx, ownCommits, target, s.listRewritable, s.newCarryResolver(ctx, local, target))
 	return target, integrated, err
 }
 
