@@ -15,4 +15,6 @@
 | 4101067 | `sidecar-separated` | A submit drops a carry below a rescued merge and repeats that merge. The plan moves the texture, and its sidecar stays at both paths |
 | 4101055 | `edit-lost` | The user chose a forced push whose advice named the file. The rescue had not restored the rebased branch's pushed edit, probably because a change of attributes had taken it off the chain. The rescue branch has the user's version |
 | 4101017, 4101007 | `harmless-refused` | The user's delete or move on `release` is refused as work from another branch. The check probably matches a carry of that delete on a local branch of another scope |
-| 4101032 | `crash` | `git cat-file` exited, and the next request got a broken pipe. Two replays passed |
+| 4101032 | `crash` | `git cat-file` exited, and the next request got a broken pipe. Three replays passed |
+| 4101042 | `question-unneeded` | The model was wrong. A switch kept the staged result of `git merge --squash`, so the index had another commit's tree, as after an interrupted pull. The model now confirms in that state only. Script: `submit-after-a-switch-with-a-staged-squash` |
+| 4101111, 4101063, 4101124 | `question-unneeded` | Pass since [the check was narrowed](bug-staged-changes-taken-for-a-switch.md) |
