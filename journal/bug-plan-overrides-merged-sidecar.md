@@ -6,7 +6,10 @@
 
 **Cause.** To undo false renames, the plan merged every sidecar again from one merge base. That overrode Git's virtual base and the client's own corrections.
 
-**Fix.** No rename involves a path that the base and both sides have, so the plan leaves it alone. The client does not send the conflicts that it has added.
+**Fix.** No rename involves a path that the base and both sides have, so the plan leaves it alone. The client lists the conflicts that it has added separately.
+
+**Wrong guesses.** Omitting those conflicts left two GUIDs in the sidecar of an asset that was put back over its replacement, which the model test found
+(`TestSquashKeepsTheGUIDOfAnAssetThatWasPutBackOverItsReplacement`). The server cannot look for markers instead: it does not have the result's blob.
 
 **Found by a model tester of the fix.** A revert to exactly the link's version still counted as no change. It now conflicts if both sides have had a newer version.
 Reading each sidecar in each commit made a merge of 1,000 sidecars over 8,000 commits time out, and so did comparing the GUIDs of 2,000 moved ones in pairs. Both are indexed once per plan; no test measures that.

@@ -11,7 +11,7 @@
 | 4101113 | `no-advice` | The model was wrong. Git's `CONFLICT (implicit dir rename)` stops a merge without an unmerged path. Script: `stock-merge-of-a-directory-rename-onto-a-file` |
 | 4101072 | `carried-unneeded` | [Fixed](bug-sync-undoes-a-merge-choice.md) |
 | 4101146 | `carried-unneeded` | Open. A rebuilt carry adds the redirector of an old move, which both branches have since deleted. It is only in the private carry when the run ends |
-| 4101056 | `sidecar-separated` | A regression: 3b1b894 passes. After a restore over a recreated texture, `merge --squash` reports a conflict in its sidecar instead of keeping the restored GUID. Exempting a stopped squash from the check hid this, and was reverted |
+| 4101056 | `sidecar-separated` | A regression, [fixed](bug-plan-overrides-merged-sidecar.md). Exempting a stopped squash from the check hid it, and was reverted |
 | 4101067 | `sidecar-separated` | A submit drops a carry below a rescued merge and repeats that merge. The plan moves the texture, and its sidecar stays at both paths |
 | 4101055 | `edit-lost` | The user chose a forced push whose advice named the file. The rescue had not restored the rebased branch's pushed edit, probably because a change of attributes had taken it off the chain. The rescue branch has the user's version |
 | 4101017, 4101007 | `harmless-refused` | The user's delete or move on `release` is refused as work from another branch. The check probably matches a carry of that delete on a local branch of another scope |

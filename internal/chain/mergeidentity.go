@@ -85,7 +85,7 @@ func (p *mergePlanner) restoreSharedIdentities(group []*mergedFile) ([]*mergedFi
 // expected, although no side has changed that identity apart from owner.
 func (p *mergePlanner) hasWrongIdentity(owner, sidecar *mergedFile, expected snapshot) (bool, error) {
 	left, right := sidecar.result.at, sidecar.result.at
-	if p.isGitConflict[sidecar.key] {
+	if p.isGitConflict[sidecar.key] || p.isRevertConflict[sidecar.key] {
 		left, right = sidecar.ours.at, sidecar.theirs.at
 		if left.isAbsent() || right.isAbsent() {
 			return false, nil // Git has followed a rename, so the conflict can be one between edits of this sidecar.

@@ -22,7 +22,7 @@ type mergePlanner struct {
 	// isRefused has the files of which the push of a side is refused, whoever holds the lock.
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
-	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
+	isGitConflict, isRevertConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
 	// These are the caches of listVersionsSinceBase, listChangedConflicts and findRemovedGUIDs.
 	changesSinceBase map[oid.ID]map[filekey.Key][]oid.ID
 	changedConflicts map[oid.ID][]filekey.Key
@@ -60,7 +60,7 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 	p := &mergePlanner{
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
-		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys),
+		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys), isRevertConflict: newKeySet(query.RevertConflictKeys),
 		isOmitted:        newKeySet(query.OmittedKeys),
 		changesSinceBase: map[oid.ID]map[filekey.Key][]oid.ID{}, changedConflicts: map[oid.ID][]filekey.Key{},
 	}

@@ -357,3 +357,19 @@ func TestEditOfASidecarFollowsAMoveThatTakesTwoCommits(t *testing.T) {
 		s.expectPushed("main", pier+".meta", expectedSettings)
 	})
 }
+
+func TestSquashKeepsTheGUIDOfAnAssetThatWasPutBackOverItsReplacement(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	alice.edit(harbor, "another asset")
+	alice.submitTextFile("props.txt")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.runCausal("submit", "--land")
+	bob.writeSettings(0, 1024)
+	bob.edit(harbor, "harbor v2")
+
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
+}

@@ -85,8 +85,14 @@ func (s *Session) buildMergeRequest(
 		BaseRevision: s.getBaseRevision(), SourceBranch: shared.sourceBranch,
 	}
 	// The server would decide a corrected sidecar from Base, which is what made Git's result wrong.
-	gitConflicts := slices.DeleteFunc(slices.Clone(merge.Conflicts), workcopy.MatchFiles(merge.Corrected))
-	request.ConflictPaths = mapSlice(gitConflicts, api.EncodePath)
+	isCorrected := workcopy.MatchFiles(merge.Corrected)
+	for _, path := range merge.Conflicts {
+		if isCorrected(path) {
+			request.RevertConflictPaths = append(request.RevertConflictPaths, api.EncodePath(path))
+		} else {
+			request.ConflictPaths = append(request.ConflictPaths, api.EncodePath(path))
+		}
+	}
 	if s.base == s.workingCopy.SharedBase {
 		request.LockBranch = s.workingCopy.Branch
 	}
