@@ -11,7 +11,7 @@ copied the new commit on top of it, without a warning.
 
 **Rejected.** Deleting the retired tip: other refs can share it, and it keeps the removed commits from garbage collection.
 
-**Limit.** The ref mirror has no sequence numbers, so ancestry decides which removals came later. By reading, an earlier removal also counts as undone
-if a fast-forward had brought its commits back and the branch had no other commit when it was last served.
+**Limit.** The ref mirror has no sequence numbers, so ancestry decides which removals came later. A removal counts as undone only if it, or an earlier one of those,
+has a lost tip: see `bug-discard-repeats-surviving-forced-update.md`.
 
 **Test.** `TestResendRepeatsADiscardedForcedUpdate`.

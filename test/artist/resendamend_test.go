@@ -37,3 +37,26 @@ func TestResendOmitsAProvisionalCommitWhoseAmendHasLanded(t *testing.T) {
 		})
 	}
 }
+
+func TestResendSendsALostCommitWithTheAuthorTimeOfACherryPickedOne(t *testing.T) {
+	s, restore := startStudioWithTeamBranch(t)
+	bob := s.joinWithClone("bob", "a")
+	for _, path := range []string{"one.txt", "two.txt"} {
+		bob.WriteFile(path, path)
+		bob.RunGit("add", path)
+		bob.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "-m", "Write "+path)
+	}
+	bob.RunGit("push")
+	restore()
+	bob.RunGit("fetch")
+	bob.RunGit("switch", "-c", "urgent", "origin/main")
+	bob.RunGit("cherry-pick", "main")
+	bob.RunGit("commit", "--amend", "-m", "Urgent fix")
+	bob.RunGit("push", "origin", "HEAD:main")
+	bob.RunGit("switch", "main")
+
+	bob.runCausal("resend")
+
+	s.expectPushed("main", "one.txt", "one.txt")
+	s.expectPushed("main", "two.txt", "two.txt")
+}

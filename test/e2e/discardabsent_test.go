@@ -236,3 +236,23 @@ func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
 	w.Clone("bob", "a").Run("sh", "-c", "git fetch"+advice)
 	require.FileExists(t, w.Clone("carol", "a").GetPath("feature.txt"))
 }
+
+func TestDiscardKeepsAForcedUpdateThatPrecedesTheServedTip(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	w.alice.RunGit("switch", "-c", "feature")
+	servedTip := w.alice.CommitFile("Work.txt", "removed and pushed again\n")
+	w.alice.RunGit("push", "--set-upstream", "origin", "feature")
+	w.alice.RunGit("push", "--force", "origin", w.revision+":refs/heads/feature")
+	w.alice.RunGit("push")
+	loseBranchPushes(t, cluster, w, "feature", servedTip, func() { w.alice.RunGit("push") })
+
+	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
+
+	cluster.Restart("a")
+	removals := []api.BranchRevision{{Ref: "refs/heads/feature", Revision: servedTip, IsRemoval: true}}
+	missing, _, err := w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
+	require.NoError(t, err)
+	require.Empty(t, missing)
+}

@@ -142,8 +142,10 @@ func (d *discarder) rewindRefs() (roots []oid.ID, _ error) {
 
 // markUndoneRemovals marks the forced updates and deletions of each rewound ref that came after its NewTip, so that clones repeat them.
 // The ref mirror has no sequence numbers: the first of them is taken to be the newest removal whose old tip contains NewTip.
+// A fast-forward may have restored NewTip after that one, so the marks begin at the oldest of them with a lost old or new tip.
 func (d *discarder) markUndoneRemovals() error {
 	newTips, laterSequences := map[string]oid.ID{}, map[string][]uint64{}
+	undoneSequences := map[string][]uint64{}
 	for _, rewind := range d.Rewinds {
 		newTips[rewind.Ref] = rewind.NewTip
 	}
@@ -167,8 +169,13 @@ func (d *discarder) markUndoneRemovals() error {
 			}
 		}
 		laterSequences[entry.Ref] = append(laterSequences[entry.Ref], entry.Sequence)
+		// The Detail of a forced update ends with its new tip, and that of a deletion with its old tip.
+		lastTip, err := oid.Parse(entry.Detail[strings.LastIndexByte(entry.Detail, ' ')+1:])
+		if d.isLost(oldTip) || err == nil && d.isLost(lastTip) {
+			undoneSequences[entry.Ref] = laterSequences[entry.Ref]
+		}
 		if isContained {
-			for _, sequence := range laterSequences[entry.Ref] {
+			for _, sequence := range undoneSequences[entry.Ref] {
 				d.keys.UndoneRemoval(entry.Ref, sequence).Put(d.txn, state.Marker{})
 			}
 			delete(newTips, entry.Ref)

@@ -69,6 +69,11 @@ func (r *resender) findAmend(ctx context.Context, work *missingWork, original wo
 			continue
 		}
 		if slices.Equal(candidate.Parents, original.Parents) {
+			if isUnrelated, err := r.isUnrelatedCommit(ctx, work, original, candidate.ID); err != nil {
+				return oid.Zero, err
+			} else if isUnrelated {
+				continue
+			}
 			return candidate.ID, nil
 		}
 		if candidate.Subject != original.Subject {
@@ -84,6 +89,25 @@ func (r *resender) findAmend(ctx context.Context, work *missingWork, original wo
 		}
 	}
 	return oid.Zero, nil
+}
+
+// isUnrelatedCommit reports whether candidate changes no path of original, and may have its Authorship from another commit of work.
+func (r *resender) isUnrelatedCommit(ctx context.Context, work *missingWork, original workcopy.CommitSummary, candidate oid.ID) (bool, error) {
+	if !slices.ContainsFunc(work.commits, func(other workcopy.CommitSummary) bool {
+		return other.ID != original.ID && other.Authorship == original.Authorship
+	}) {
+		return false, nil
+	}
+	originalChanges, err := r.workingCopy.DiffWithParent(ctx, original.ID)
+	if err != nil {
+		return false, err
+	}
+	isChanged := map[string]bool{}
+	for _, change := range originalChanges {
+		isChanged[change.New.Path] = true
+	}
+	candidateChanges, err := r.workingCopy.DiffWithParent(ctx, candidate)
+	return !slices.ContainsFunc(candidateChanges, func(change workcopy.Difference) bool { return isChanged[change.New.Path] }), err
 }
 
 // findIncompleteCommits returns the commits of work that add a blob which neither this clone nor the server has.
