@@ -9,6 +9,7 @@
 
 **Fix.** If another missing commit has that author and time, the amend must also change a path of the original.
 
-**Limit.** By reading, the first commit is still omitted if both change one file. `resend` names it, and prints the cherry-pick command.
+**Limit.** The first commit is still omitted if both change one file. `resend` names it, and prints the cherry-pick command:
+`TestKnownIssueResendOmitsALostCommitWithTheAuthorTimeAndAPathOfACherryPickedOne`.
 
 **Test.** `TestResendSendsALostCommitWithTheAuthorTimeOfACherryPickedOne`.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestResendOmitsAProvisionalCommitWhoseAmendHasLanded(t *testing.T) {
@@ -59,4 +61,29 @@ func TestResendSendsALostCommitWithTheAuthorTimeOfACherryPickedOne(t *testing.T)
 
 	s.expectPushed("main", "one.txt", "one.txt")
 	s.expectPushed("main", "two.txt", "two.txt")
+}
+
+func TestKnownIssueResendOmitsALostCommitWithTheAuthorTimeAndAPathOfACherryPickedOne(t *testing.T) {
+	s, restore := startStudioWithTeamBranch(t)
+	bob := s.joinWithClone("bob", "a")
+	for _, path := range []string{"one.txt", "two.txt"} {
+		bob.WriteFile(path, path)
+		bob.WriteFile("index.txt", path)
+		bob.RunGit("add", path, "index.txt")
+		bob.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "-m", "Write "+path)
+	}
+	bob.RunGit("push")
+	omittedCommit := bob.GetRevision("HEAD~")
+	restore()
+	bob.RunGit("fetch")
+	bob.RunGit("switch", "-c", "urgent", "origin/main")
+	bob.RunGit("checkout", "main", "--", "two.txt", "index.txt")
+	bob.RunGit("commit", "--date=1700000000 +0000", "-m", "Urgent fix")
+	bob.RunGit("push", "origin", "HEAD:main")
+	bob.RunGit("switch", "main")
+
+	output := bob.runCausal("resend")
+
+	testcluster.FailIfFixed(t, s.joinWithClone("carol", "a").RunGit("ls-files", "one.txt") != "", output)
+	require.Contains(t, output, "git cherry-pick "+omittedCommit[:12])
 }
