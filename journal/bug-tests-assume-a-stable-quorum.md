@@ -8,6 +8,8 @@
 | `TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits` | By reading: the follower was cut off before it had the first push, and refused the lock instead of proposing it | The setup checks a file at every replica |
 | `TestFullReplicaKeepsServingItsProvisionalPushes` | By the logs' times: an election made the majority's push provisional too, so the full replica replayed first | It waits for that push to commit |
 | `TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles` | Its pack took longer than a lock may wait | It repeats the lock after `unavailable`. `behind` still fails it |
+| `TestGrantWhoseClientIsGoneIsWithdrawn` | By the logs' times: the follower noticed the cut before the request, and proposed nothing | After `no_quorum` it heals the links and starts again. It passes with the request delayed until the quorum is lost |
+| `TestMixedCatchesChecksThatHideHoldersOrMissingEdits` | By reading: its run of 500 ms ended before a relevant check was answered | It runs until any violation is reported, which must be the expected one |
 
 **A cause in the product.** Elections did not end while log writes took 400 ms or more: see [bug-election-livelock-on-slow-disks.md](bug-election-livelock-on-slow-disks.md).
 The logs of the CI failures are gone, so it is not proven that this caused them. These guesses were wrong:
@@ -20,6 +22,5 @@ The logs of the CI failures are gone, so it is not proven that this caused them.
 
 **Left.** A replica that stalls for seconds loses its quorum, and most tests do not expect that refusal. Several such failures came during pushes of
 megabytes under the race detector. `TestLostDisksAndMembershipChanges` once measured a refusal at 2.3 s, above its limit, which is unchanged.
-At a load average of 300, `TestCrashesAndPartitionsUnderCrunch` lost its quorum during the setup. `TestGrantWhoseClientIsGoneIsWithdrawn` never saw its grant, probably because the follower
-noticed the cut first. `TestMixedCatchesChecksThatHideHoldersOrMissingEdits` reported no violation, probably because its run of 500 ms was void. None of these three was changed.
+At a load average of 300, `TestCrashesAndPartitionsUnderCrunch` lost its quorum during the setup, after 14 terms in two minutes. The refusal was right, and the test is unchanged.
 `.ci/run` gives each job eight cores for that reason. Do not run it beside other heavy work.

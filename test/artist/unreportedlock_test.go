@@ -157,11 +157,31 @@ func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing
 func TestGrantWhoseClientIsGoneIsWithdrawn(t *testing.T) {
 	s, leader, follower := startStudioWithFollower(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	s.cutLinksTo(follower)
-	expectUnknownOutcome := s.startLock(ctx, s.NewClient("alice", follower), harbor)
-	testcluster.WaitUntil(t, "the grant has committed", func() bool { return len(s.listLockedPaths(leader)) == 1 })
+	defer cancel()
+	alice, results := s.NewClient("alice", follower), make(chan error, 1)
+	sendLock := func() {
+		s.cutLinksTo(follower)
+		go func() {
+			_, err := alice.Lock(ctx, api.LockRequest{Paths: []string{harbor}})
+			results <- err
+		}()
+	}
+	sendLock()
+	testcluster.WaitUntil(t, "the grant has committed", func() bool {
+		if len(s.listLockedPaths(leader)) == 1 {
+			return true
+		}
+		// A follower that notices the cut before the request arrives proposes nothing.
+		if len(results) > 0 {
+			testcluster.RequireCode(t, <-results, api.CodeNoQuorum)
+			s.cluster.Heal()
+			s.cluster.WaitForReplicas(follower)
+			sendLock()
+		}
+		return false
+	})
 	cancel()
-	expectUnknownOutcome()
+	testcluster.RequireCode(t, <-results, api.CodeOutcomeUnknown)
 	s.cluster.WaitForQuorumLoss(follower)
 	s.cluster.Heal()
 	s.waitUntilUnlocked(leader, harbor)

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/testbed"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestMixedChecksEveryKindOfTraffic(t *testing.T) {
@@ -82,8 +83,14 @@ func TestMixedCatchesChecksThatHideHoldersOrMissingEdits(t *testing.T) {
 		"named no missing revision": strings.NewReplacer(`_behind":true`, `_behind":false`),
 	} {
 		replaceInReplies(t, bed, "files/check", replacer)
-		result, err := bed.Run(t.Context(), bed.Scale.MixedWorkload)
-		require.NoError(t, err)
-		require.Contains(t, strings.Join(result.Violations.Examples, "\n"), expectedText)
+		// On a stalled machine, a run can end before any check of a locked or edited file is answered.
+		var violations []string
+		testcluster.WaitUntil(t, "a run reports a violation", func() bool {
+			result, err := bed.Run(t.Context(), bed.Scale.MixedWorkload)
+			require.NoError(t, err)
+			violations = result.Violations.Examples
+			return len(violations) > 0
+		})
+		require.Contains(t, strings.Join(violations, "\n"), expectedText)
 	}
 }
