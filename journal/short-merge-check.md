@@ -56,3 +56,4 @@ more. `-o unlock` no longer releases a file that a merge only takes from the tru
 
 Without the test's exemption and with `-walks 3000`, the checks still differed in seed 483 of the histories of several files, and in the model of one file with
 reverts and deletes. Both times the short check accepted what the full one refused. No new fix was tried.
+`TestKnownIssueShortCheckAcceptsAMergeThatTheFullCheckRefusesAfterARetract` replays that seed. The obvious script, a direct carry of a lower link from a void one, is refused as `behind`.

@@ -33,6 +33,8 @@ type memoryDriver struct {
 	lastPlan *chain.Plan
 	// shortenedCount counts the pushes for which SkipsTrunkChanges saved reads.
 	shortenedCount int
+	// hasMissedRefusal reports that the short check has accepted a push that the full one refused.
+	hasMissedRefusal bool
 }
 
 func runScript(t testing.TB, text string) *memoryDriver {

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // recordCounter counts the files whose record an evaluation reads.
@@ -72,6 +73,7 @@ func (d *memoryDriver) evaluateBothWays(push chain.Push) (*chain.Plan, error) {
 		require.Equal(d.t, err, shortErr)
 		require.Equal(d.t, plan, shortPlan)
 	}
+	d.hasMissedRefusal = d.hasMissedRefusal || err != nil && shortErr == nil
 	return plan, err
 }
 
@@ -119,7 +121,12 @@ func TestSkippingTrunkChangesAgreesWithTheFullCheckInRandomHistories(t *testing.
 	}
 }
 
-func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) {
+func TestKnownIssueShortCheckAcceptsAMergeThatTheFullCheckRefusesAfterARetract(t *testing.T) {
+	walk := runMergeWalk(t, 483, map[string]int{})
+	testcluster.FailIfFixed(t, !walk.hasMissedRefusal, "both checks refused the same pushes")
+}
+
+func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) *mergeWalk {
 	w := &mergeWalk{
 		memoryDriver: runScript(t, "start g=g0 h=h0 i=i0 j=j0 k=k0 s.txt=s0 t.txt=t0\nfork A B C"),
 		random:       rand.New(rand.NewPCG(seed, 3)), branches: []string{"main", "main", "A", "B", "C"},
@@ -141,6 +148,7 @@ func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) {
 		w.trunkTips = append(w.trunkTips, w.getTip("main"))
 		chooseElement(w.random, operations)(chooseElement(w.random, w.branches))
 	}
+	return w
 }
 
 func (w *mergeWalk) getTip(branch string) oid.ID { return w.ledger.branches[branch].Tip }

@@ -141,3 +141,20 @@ func TestKnownIssueDelayedStockLockWithOneReplicaURLTakesALockThatAnotherCloneRe
 	require.NoError(t, response.Body.Close())
 	testcluster.FailIfFixed(t, response.StatusCode == http.StatusConflict, response.Status)
 }
+
+func TestKnownIssueStockLockIsRefusedOnAnUnpushedBranchWhoseParentWasDeleted(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "release")
+	bob.CommitFile("Release.txt", "release\n")
+	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
+	bob.Run("sh", "-c", "git switch -c parent && git switch -c fix && git branch -D parent")
+
+	output, err := bob.TryRun("git", "lfs", "lock", harbor)
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.Contains(t, output, "git push -u origin fix")
+	bob.RunGit("push", "-u", "origin", "fix")
+	bob.RunGit("lfs", "lock", harbor)
+	s.joinWithClone("carol", "a").runCausal("lock", harbor) // The branch has joined the scope release.
+}

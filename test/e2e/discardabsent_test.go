@@ -256,3 +256,27 @@ func TestDiscardKeepsAForcedUpdateThatPrecedesTheServedTip(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, missing)
 }
+
+func TestKnownIssueResendLeavesTheCommitsOfABranchWhoseDeletionADiscardUndid(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	w.alice.RunGit("causal", "setup")
+	w.alice.RunGit("switch", "-c", "feature")
+	servedTip := w.alice.CommitFile("Removed.txt", "deleted with its branch\n")
+	w.alice.RunGit("push", "--set-upstream", "origin", "feature")
+	w.alice.RunGit("reset", "--hard", w.revision)
+	loseBranchPushes(t, cluster, w, "feature", servedTip, func() {
+		w.alice.RunGit("push", "origin", ":feature")
+		w.alice.RunGit("push", "origin", "feature")
+	})
+	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
+	cluster.Restart("a")
+
+	output, _ := w.alice.TryRun("git", "causal", "resend")
+
+	changedPaths := w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature")
+	require.Contains(t, changedPaths, "Large.txt", output)
+	testcluster.FailIfFixed(t, !strings.Contains(changedPaths, "Removed.txt"), output)
+}

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,23 @@ func TestKnownIssueTrunkCannotLockAFileAfterASecondImportForksItsAdoptedEdit(t *
 
 	testcluster.FailIfFixed(t, err == nil, "the lock was granted")
 	require.Equal(t, api.CodeBehind, api.GetCode(err))
+}
+
+func TestKnownIssueImportReportsAForkOfAMoveThatAMergeCombinedWithAnEdit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
+	source.RunGit("init", "--initial-branch=main")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	source.CommitFile("f.umap", "f0")
+	source.Run("sh", "-c", "git switch -c A && git mv f.umap g.umap && git commit -m Move && git switch main")
+	source.CommitFile("f.umap", "f1")
+	source.Run("sh", "-c", "git switch A && git merge -s ours --no-commit main")
+	source.CommitFile("g.umap", "f1")
+	source.Run("sh", "-c", "git mv g.umap h.umap && git commit -m 'Move again' && git switch main")
+
+	report, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+
+	require.NoError(t, err)
+	testcluster.FailIfFixed(t, !strings.Contains(report, "forked:"), report)
 }
