@@ -62,14 +62,21 @@ func (s *Session) planMerge(ctx context.Context, merge workcopy.Merge, shared me
 	if err != nil {
 		return mergePlan{}, err
 	}
+	chosenPaths := slices.Clone(shared.omittedPaths)
 	for {
 		reply, _, err := s.server.PlanMerge(ctx, request)
 		if err != nil {
 			return mergePlan{}, err
 		}
+		for _, conflict := range reply.Conflicts {
+			chosenPaths = append(chosenPaths, mapSlice(conflict.Paths, api.DecodePath)...)
+		}
 		// The user's choices are patterns, and only the reply has the paths to match them against.
 		if !addChoices(&request, reply.Conflicts, shared) {
 			plan, err := s.applyMergeReply(ctx, merge, reply)
+			if err == nil {
+				err = s.mergeSidecarsByGUID(ctx, merge, chosenPaths, &plan)
+			}
 			plan.IsSquash = request.Kind == api.MergeKindSquash
 			return plan, err
 		}
@@ -193,6 +200,23 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil
 	}
 	return plan, err
+}
+
+// mergeSidecarsByGUID corrects the sidecars of plan, except those of chosenPaths.
+func (s *Session) mergeSidecarsByGUID(ctx context.Context, merge workcopy.Merge, chosenPaths []string, plan *mergePlan) error {
+	correction, err := s.workingCopy.MergeSidecarsByGUID(ctx, merge, workcopy.SidecarQuery{
+		Tree: plan.Tree, TextConflicts: plan.textConflicts, PlannedPaths: plan.correctedPaths, ChosenPaths: chosenPaths,
+	})
+	if err != nil || len(correction.Files) == 0 {
+		return err
+	}
+	paths := mapSlice(correction.Files, func(file workcopy.File) string { return file.Path })
+	isReplaced := workcopy.MatchFiles(paths)
+	plan.textConflicts = append(slices.DeleteFunc(plan.textConflicts, isReplaced), correction.Conflicts...)
+	plan.correctedPaths = append(slices.DeleteFunc(plan.correctedPaths, isReplaced),
+		slices.DeleteFunc(paths, workcopy.MatchFiles(correction.Conflicts))...)
+	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, plan.Tree, correction.Files)
+	return err
 }
 
 // loadPlannedFiles downloads the revisions that are not the merge's own.

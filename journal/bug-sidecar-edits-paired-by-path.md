@@ -1,0 +1,23 @@
+# Merges and submits lost a sidecar edit, or gave it to another asset
+
+**Found by** a model tester of daily work with Unity sidecars, in part with a seeded fuzzer. No fault was needed, and every command exited with 0.
+
+| One user changes a setting, and the other | Result |
+|---|---|
+| Moves the asset, changes its settings, and adds another asset | Git took the new asset's sidecar for the rename. The plan reset that one, and the edit was gone |
+| Moves the asset, and puts another at its path | Git saw no rename, and merged the edit into the other asset's sidecar |
+| Moves a new asset, of which the first user's branch has a squash or a carry | The base had neither path, and the plan deleted the edited sidecar with its asset |
+| Saves the asset with a new GUID, and the lines conflict | The plan took the two GUIDs for two assets, and kept one whole sidecar |
+
+**Cause.** The server's plan can only select whole versions, so it relied on Git to bring an edit to the right path. Git pairs by path and by similarity.
+
+**Fix.** After the plan, the client finds each edited sidecar whose GUID the other side has at another path, and merges those versions itself (`MergeSidecarsByGUID`).
+The base is the newest version that both sides have had. A GUID that exists nowhere else counts as generated again, and its conflict stays one.
+
+**Rejected.** Another case in the server's `decideSidecars` for each row: it cannot merge lines, so each would have been a conflict.
+
+**Failed attempt.** Skipping every file that was merged from a better base left the last row open where the conflict came from a revert.
+
+**Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed.
+
+**Tests.** `TestSidecarEditFollowsItsGUID`, `TestSidecarEditConflictsAtTheNewPathOfItsGUID`, `TestSidecarWithARegeneratedGUIDConflictsAsText`, `TestSidecarEditOfASquashedAssetFollowsALaterMove`.

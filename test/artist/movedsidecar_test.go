@@ -1,0 +1,133 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	bay     = "Maps/Bay.umap"
+	bayMeta = bay + ".meta"
+)
+
+func (a artist) moveWithSidecar(source, destination string) {
+	a.runCausal("lock", source)
+	a.RunGit("mv", source, destination)
+	a.RunGit("mv", source+".meta", destination+".meta")
+}
+
+// combineWithSetting has alice submit change, and bob the harbor's maxSize of 32, in the given order. It returns the last command and its user.
+func combineWithSetting(order string, alice, bob artist, change func()) (last artist, arguments []string) {
+	if order == "merge" {
+		alice.RunGit("switch", "-c", "props")
+	}
+	change()
+	alice.RunGit("add", "--all")
+	alice.RunGit("commit", "-m", "Change the assets")
+	bob.CommitFile(harborMeta, formatSettings(harborGUID, 0, 32))
+	switch order {
+	case "setting last":
+		alice.runCausal("submit")
+		return bob, []string{"submit"}
+	case "merge":
+		alice.runCausal("submit")
+		bob.runCausal("submit")
+		return bob, []string{"merge", "props"}
+	default:
+		bob.runCausal("submit")
+		return alice, []string{"submit"}
+	}
+}
+
+var sidecarOrders = []string{"setting last", "setting first", "merge"}
+
+func TestSidecarEditFollowsItsGUID(t *testing.T) {
+	t.Parallel()
+	header := strings.Repeat("a long line that makes Git prefer the sidecar of the new asset\n", 2)
+	for name, newAsset := range map[string]string{"the path is reused": harbor, "a new sidecar is more similar": "Props/Hero.umap"} {
+		for _, order := range sidecarOrders {
+			t.Run(name+", "+order, func(t *testing.T) {
+				s, alice, bob := joinWithSettings(t)
+				last, arguments := combineWithSetting(order, alice, bob, func() {
+					alice.moveWithSidecar(harbor, bay)
+					alice.WriteFile(bayMeta, header+formatSettings(harborGUID, 0, 1024))
+					alice.WriteFile(newAsset, "a new asset")
+					alice.WriteFile(newAsset+".meta", formatSettings(otherGUID, 0, 1024))
+				})
+
+				last.runCausal(arguments...)
+				last.runCausal("submit")
+
+				s.expectPushed("main", bayMeta, header+formatSettings(harborGUID, 0, 32))
+				s.expectPushed("main", newAsset+".meta", formatSettings(otherGUID, 0, 1024))
+			})
+		}
+	}
+}
+
+func TestSidecarEditConflictsAtTheNewPathOfItsGUID(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.moveWithSidecar(harbor, bay)
+		alice.WriteFile(bayMeta, formatSettings(harborGUID, 1, 1024))
+		alice.WriteFile(harbor, "a new asset")
+		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	})
+
+	bob.expectRefusal(exitLocalEdits, "submit")
+	refusal := bob.expectRefusal(exitLocalEdits, "merge")
+
+	require.Contains(t, refusal, "text files have conflicts: "+bayMeta+"\n")
+	require.Regexp(t, `(?s)<<<<<<< HEAD\n.*maxSize: 32\n=======\nreadable: 1\n`, bob.ReadFile(bayMeta))
+	bob.WriteFile(bayMeta, formatSettings(harborGUID, 1, 32))
+	bob.runCure(refusal)
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 1, 32))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestSidecarWithARegeneratedGUIDConflictsAsText(t *testing.T) {
+	t.Parallel()
+	for _, order := range sidecarOrders {
+		t.Run(order, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			last, arguments := combineWithSetting(order, alice, bob, func() {
+				alice.runCausal("lock", harbor)
+				alice.WriteFile(harbor, "harbor v2")
+				alice.WriteFile(harborMeta, formatSettings(otherGUID, 1, 1024))
+			})
+
+			refusal := last.expectRefusal(exitLocalEdits, arguments...)
+			if order != "merge" {
+				refusal = last.expectRefusal(exitLocalEdits, "merge")
+			}
+
+			require.Contains(t, refusal, "text files have conflicts: "+harborMeta)
+			last.WriteFile(harborMeta, formatSettings(otherGUID, 1, 32))
+			last.runCure(refusal)
+			s.expectPushed("main", harborMeta, formatSettings(otherGUID, 1, 32))
+			s.expectPushed("main", harbor, "harbor v2")
+		})
+	}
+}
+
+func TestSidecarEditOfASquashedAssetFollowsALaterMove(t *testing.T) {
+	const pier = "Maps/Pier.umap"
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.WriteFile(bay, "bay")
+	alice.WriteFile(bayMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit", "-m", "Create the bay", "Maps")
+	bob.runCausal("merge", "--squash", "props")
+	bob.CommitFile(bayMeta, formatSettings(otherGUID, 0, 32))
+	bob.runCausal("submit")
+	alice.moveWithSidecar(bay, pier)
+	alice.runCausal("submit", "-m", "Move the bay")
+
+	alice.runCausal("merge", "main")
+	alice.runCausal("submit")
+
+	s.expectPushed("props", pier+".meta", formatSettings(otherGUID, 0, 32))
+	require.NoFileExists(t, alice.GetPath(bayMeta))
+}
