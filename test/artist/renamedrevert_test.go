@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestRevertOfACarriedSidecarThatWasThenMovedConflicts(t *testing.T) {
@@ -76,21 +74,93 @@ func TestMergeAfterASquashAnEditAndARenameHasNoConflict(t *testing.T) {
 	s.expectPushed("main", "renamed.txt", editedNotes+"bob\n")
 }
 
-func TestKnownIssueMergeDropsARevertThatIsTheResolutionOfAConflict(t *testing.T) {
+func TestRevertOfASquashedChangeInTheResolutionOfAConflictConflicts(t *testing.T) {
+	// Each case has the first line of the resolution, and the source of the later merge.
+	runForEachCommand(t, func(s *studio, arguments string) {
+		resolvedLine, sourceBranch, _ := strings.Cut(arguments, " ")
+		alice, bob := landAsSquash(s)
+		alice.RunGit("switch", "--create", "other", "main")
+		alice.CommitFile(notes, strings.Replace(seededNotes, "one", "other", 1))
+		alice.RunGit("switch", "props")
+		alice.RunExpectingFailure("CONFLICT", "git", "merge", "other")
+		resolvedNotes := strings.Replace(seededNotes, "one", resolvedLine, 1)
+		alice.CommitFile(notes, resolvedNotes)
+		alice.RunGit("push")
+		merger := map[string]artist{"props": bob, "main": alice}[sourceBranch]
+
+		refusal := merger.RunExpectingFailure("text files have conflicts: "+notes, "git", "causal", "merge", sourceBranch)
+
+		expectedConflict := map[string]string{"props": "cheat\n=======\n" + resolvedLine, "main": resolvedLine + "\n=======\ncheat"}
+		require.Contains(s.t, merger.ReadFile(notes), expectedConflict[sourceBranch])
+		merger.WriteFile(notes, resolvedNotes+"bob\n")
+		merger.runCure(refusal)
+		s.expectPushed(merger.RunGit("branch", "--show-current"), notes, resolvedNotes+"bob\n")
+	}, "one props", "one main")
+}
+
+func TestMergeAfterASquashHasNoConflictIfAResolutionKeptTheChange(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := landAsSquash(s)
 	alice.RunGit("switch", "--create", "other", "main")
-	alice.CommitFile(notes, strings.Replace(seededNotes, "one", "other", 1))
+	alice.CommitFile(notes, strings.NewReplacer("one", "other", "four", "other").Replace(seededNotes))
 	alice.RunGit("switch", "props")
 	alice.RunExpectingFailure("CONFLICT", "git", "merge", "other")
+	resolvedNotes := strings.Replace(cheatNotes, "four", "other", 1)
+	alice.CommitFile(notes, resolvedNotes)
+	alice.RunGit("push")
+
+	bob.Run("sh", "-c", "git causal merge props && "+causalSubmit)
+
+	s.expectPushed("main", notes, resolvedNotes+"bob\n")
+}
+
+func TestRevertOfASquashedChangeConflictsIfOtherChangesOverlap(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := landAsSquash(s)
+	alice.CommitFile(notes, cheatNotes+"alice\n")
 	alice.CommitFile(notes, seededNotes)
 	alice.RunGit("push")
 
-	output, err := bob.TryRun("git", "causal", "merge", "props")
+	bob.RunExpectingFailure("text files have conflicts: "+notes, "git", "causal", "merge", "props")
 
-	if err != nil {
-		require.Contains(t, output, "text files have conflicts")
-	}
-	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(notes) == seededNotes+"bob\n", output)
-	bob.expectFile(notes, cheatNotes+"bob\n")
+	require.Contains(t, bob.ReadFile(notes), "HEAD\ncheat\n=======\none\n")
+}
+
+func TestRevertOfASettingConflictsAfterASquashAcrossAMove(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.RunGit("mv", harborMeta, pier+".meta")
+	alice.submitMove(harbor, pier)
+	bob.submitSettings(1, 1024)
+	alice.Run("sh", "-c", "git causal merge --squash main && "+causalSubmit)
+	bob.runCausal("lock", "--take", pier)
+	bob.WriteFile(pier+".meta", formatSettings(harborGUID, 0, 1024))
+	bob.edit(pier, "pier v2")
+	alice.CommitFile(pier+".meta", formatSettings(harborGUID, 1, 512))
+	alice.runCausal("submit")
+
+	bob.RunExpectingFailure("text files have conflicts: "+pier+".meta", "git", "causal", "merge", "props")
+
+	require.Contains(t, bob.ReadFile(pier+".meta"), "HEAD\nreadable: 0\n")
+}
+
+func TestCarryReportsTheRevertOfASquashedSetting(t *testing.T) {
+	// Each case names the branch that reverts.
+	runForEachCommand(t, func(s *studio, revertedBranch string) {
+		alice := s.join("alice", "a")
+		alice.writeSettings(0, 1024)
+		alice.edit(harbor, "harbor v1")
+		bob := s.joinWithClone("bob", "a")
+		alice.RunGit("switch", "-c", "props")
+		alice.submitSettings(1, 1024)
+		bob.Run("sh", "-c", "git causal merge --squash props && "+causalSubmit)
+		map[string]artist{"props": alice, "main": bob}[revertedBranch].submitSettings(0, 1024)
+		alice.edit(harbor, "harbor v2")
+		expectedSettings := bob.ReadFile(harborMeta)
+
+		require.Contains(s.t, bob.runCausal("lock", "--sync", harbor), "Not taken")
+
+		bob.expectFile(harbor, "harbor v2")
+		bob.expectFile(harborMeta, expectedSettings)
+	}, "props", "main")
 }

@@ -25,13 +25,15 @@ type sidecarMerge struct {
 	isDestination map[filekey.Key]bool
 	// baseRevisions has the BaseRevision of each sidecar in the plan.
 	baseRevisions map[filekey.Key]oid.ID
+	// parentVersions caches, by merge base and path, the versions that the carry's parent has had since that base.
+	parentVersions map[oid.ID]map[string][]workcopy.CommittedVersion
 }
 
 func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMerge {
 	merge := sidecarMerge{
 		workingCopy: s.workingCopy, plan: plan, mergeBases: map[oid.ID]oid.ID{},
 		owners: map[filekey.Key]carry.File{}, sources: map[filekey.Key]string{}, baseRevisions: map[filekey.Key]oid.ID{},
-		isDestination: map[filekey.Key]bool{},
+		isDestination: map[filekey.Key]bool{}, parentVersions: map[oid.ID]map[string][]workcopy.CommittedVersion{},
 	}
 	for _, sidecar := range plan.MergeableFiles {
 		merge.baseRevisions[filekey.FromPath(sidecar.Link.Path)] = plan.revisions[sidecar.BaseRevision]
@@ -93,6 +95,13 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 			file.File = ours
 		}
 	}
+	if isMerged && err == nil {
+		var isAmbiguous bool
+		if isAmbiguous, err = m.dropsRevert(ctx, ourPath, revision, ours, theirs, file.File); isAmbiguous {
+			file.File = ours
+			return false, err
+		}
+	}
 	if isMerged || err != nil {
 		return isMerged, err
 	}
@@ -106,6 +115,67 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		file.File = theirs
 	}
 	return isSuperseded, err
+}
+
+// dropsRevert reports whether the parent and revision have both had a version of a sidecar that is newer than
+// the linked one, as after a squash, and the merge of ours and theirs from that version does not give result.
+func (m sidecarMerge) dropsRevert(ctx context.Context, ourPath string, revision oid.ID, ours, theirs, result workcopy.File) (bool, error) {
+	mergeBase := m.mergeBases[revision]
+	if mergeBase.IsZero() || ours.ID == theirs.ID || ours.IsAbsent() || theirs.IsAbsent() {
+		return false, nil
+	}
+	if _, isKnown := m.parentVersions[mergeBase]; !isKnown {
+		versions, err := m.workingCopy.ListVersionsByPath(ctx, m.plan.parent, mergeBase)
+		if err != nil {
+			return false, err
+		}
+		m.parentVersions[mergeBase] = versions
+	}
+	ourVersions := m.parentVersions[mergeBase][ourPath]
+	if len(ourVersions) == 0 {
+		return false, nil
+	}
+	theirVersions, err := m.workingCopy.ListVersions(ctx, revision, mergeBase, ourPath, theirs.Path)
+	if err != nil {
+		return false, err
+	}
+	baseRevision := m.baseRevisions[filekey.FromPath(ourPath)]
+	older, err := m.workingCopy.LookUpVersions(ourPath, mergeBase, baseRevision)
+	if err != nil {
+		return false, err
+	}
+	for _, version := range slices.Backward(theirVersions) {
+		if version.ID.IsZero() || version.ID == older[0].ID || version.ID == older[1].ID {
+			continue
+		}
+		for _, ourVersion := range ourVersions {
+			if ourVersion.ID != version.ID {
+				continue
+			}
+			isNewer, err := m.isAfterLink(ctx, baseRevision, mergeBase, ourVersion.Commit, version.Commit)
+			if err != nil {
+				return false, err
+			}
+			if isNewer {
+				fromShared, isMerged, err := m.workingCopy.MergeFile(ctx, version.ID, ours, theirs)
+				return !isMerged || fromShared.ID != result.ID, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// isAfterLink reports whether one of commits, which mergeBase lacks, descends from baseRevision, or mergeBase does.
+func (m sidecarMerge) isAfterLink(ctx context.Context, baseRevision, mergeBase oid.ID, commits ...oid.ID) (bool, error) {
+	if baseRevision.IsZero() {
+		return true, nil
+	}
+	for _, commit := range append(commits, mergeBase) {
+		if isNewer, err := m.workingCopy.IsAncestor(ctx, baseRevision, commit); err != nil || isNewer {
+			return isNewer, err
+		}
+	}
+	return false, nil
 }
 
 // mergeMode gives owner the parent's executable bit, if only the parent has changed it.

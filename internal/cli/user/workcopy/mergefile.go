@@ -16,6 +16,17 @@ import (
 // MergeFile merges the change from the blob ancestor to theirs into ours, by line.
 // If that conflicts, it returns ours and false.
 func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File) (_ File, isMerged bool, _ error) {
+	return c.mergeLines(ctx, ancestor, ours, theirs)
+}
+
+// applyCleanHunks applies to target the hunks of the change from the blob ancestor to changed that do not conflict.
+func (c *Copy) applyCleanHunks(ctx context.Context, ancestor oid.ID, target, changed File) (File, error) {
+	file, _, err := c.mergeLines(ctx, ancestor, target, changed, "--ours")
+	return file, err
+}
+
+// mergeLines is MergeFile with options for "git merge-file".
+func (c *Copy) mergeLines(ctx context.Context, ancestor oid.ID, ours, theirs File, options ...string) (_ File, isMerged bool, _ error) {
 	switch {
 	case theirs.ID == ancestor || theirs.ID == ours.ID:
 		return ours, true, nil
@@ -41,7 +52,7 @@ func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File
 		}
 	}
 	// The result replaces the first file. Git fails for a conflict and for binary content.
-	err = c.Git.Run(ctx, append([]string{"merge-file", "--quiet", "--"}, paths...)...)
+	err = c.Git.Run(ctx, slices.Concat([]string{"merge-file", "--quiet"}, options, []string{"--"}, paths)...)
 	if _, isGitError := errors.AsType[*gitcli.Error](err); isGitError {
 		return ours, false, ctx.Err()
 	}

@@ -21,7 +21,7 @@ type fileChange struct {
 }
 
 // mergeRepeatedChanges merges one commit at a time each file that both sides changed and
-// several commits of side did, because the other side may have an intermediate version.
+// of which side has had an intermediate version, because the other side may have that version.
 // side is merge.Ours or merge.Theirs. pairs is the result of findCopies for the sides of merge.
 func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.ID, pairs []commitPair, isOwn CommitFilter) error {
 	changesByPath, err := c.listFileChanges(ctx, side, merge.getOtherSide(side), 2)
@@ -39,12 +39,15 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 	var removedPaths []string
 	for path, changes := range changesByPath {
 		changes = slices.DeleteFunc(changes, func(change fileChange) bool { return slices.Contains(merge.copiedCommits, change.commit) })
-		if changesByPath[path] = changes; len(changes) < 2 || isSkipped(path) {
+		if changesByPath[path] = changes; len(changes) == 0 || isSkipped(path) {
 			continue
 		}
 		versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), side, merge.getOtherSide(side))
 		if err != nil {
 			return err
+		}
+		if !hasIntermediateVersion(changes, versions[1]) {
+			continue
 		}
 		if !versions[0].IsAbsent() && versions[0] != versions[2] && slices.ContainsFunc(versions, File.IsAbsent) {
 			removedPaths = append(removedPaths, path)
@@ -63,18 +66,24 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 	maps.DeleteFunc(renamedSeries, func(path string, _ fileSeries) bool { return isDecided(path) || isSkipped(path) })
 	for _, series := range renamedSeries {
 		file, outcome, err := c.mergeFileSeries(ctx, *merge, side, series.changes, series.versions, isPicked, isOwn)
+		if err == nil && outcome == seriesSharesVersion { // The base has no file at the destination that a shared version could replace.
+			file, outcome, err = c.mergeFromSharedVersion(ctx, *merge, side, file, series.versions)
+		}
 		if err != nil {
 			return err
 		}
-		if outcome != seriesSharesVersion { // The base has no file at the destination that a shared version could replace.
-			filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
-		}
+		filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
 	}
 	if conflicts := filesByOutcome[seriesConflicts]; side != merge.Ours && len(conflicts) > 0 {
 		if filesByOutcome[seriesConflicts], err = c.removeRenamedFiles(ctx, conflicts, merge.Base, merge.Ours); err != nil {
 			return err
 		}
 	}
+	return c.applySeriesOutcomes(ctx, merge, filesByOutcome)
+}
+
+// applySeriesOutcomes changes merge according to the results of mergeFileSeries.
+func (c *Copy) applySeriesOutcomes(ctx context.Context, merge *Merge, filesByOutcome map[seriesOutcome][]File) error {
 	files := slices.Concat(filesByOutcome[seriesConflicts], filesByOutcome[seriesMerged])
 	paths := listFilePaths(files)
 	merge.ambiguousPaths = paths[:len(filesByOutcome[seriesConflicts])]
@@ -89,6 +98,28 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 		return err
 	}
 	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// hasIntermediateVersion reports whether one of changes was followed by another one, or by a merge that gave final.
+func hasIntermediateVersion(changes []fileChange, final File) bool {
+	return len(changes) > 1 || (len(changes) == 1 && changes[0].New.ID != final.ID)
+}
+
+// mergeFromSharedVersion returns the conflict that a file has with shared as its base version, if there is one.
+// Its other arguments and its results are those of mergeFileSeries.
+func (c *Copy) mergeFromSharedVersion(ctx context.Context, merge Merge, side oid.ID, shared File, versions []File) (File, seriesOutcome, error) {
+	ours, theirs := versions[1], versions[2]
+	if side != merge.Ours {
+		ours, theirs = theirs, ours
+	}
+	if _, isMerged, err := c.MergeFile(ctx, shared.ID, ours, theirs); err != nil || isMerged {
+		return File{}, seriesKeepsGitResult, err
+	}
+	file, isMerged, err := c.mergeVersions(ctx, merge.Ours, shared, ours, theirs)
+	if err != nil || isMerged {
+		return File{}, seriesKeepsGitResult, err
+	}
+	return file, seriesConflicts, nil
 }
 
 // fileSeries has the arguments of mergeFileSeries for one file.
@@ -139,7 +170,8 @@ func (c *Copy) listRenamedSeries(
 		for index := range versions {
 			versions[index].Path = destination
 		}
-		if changes := joinChanges(versions[0], slices.Concat(changesByPath[source], changesByPath[sideDestinations[source]])); len(changes) > 1 {
+		changes := joinChanges(versions[0], slices.Concat(changesByPath[source], changesByPath[sideDestinations[source]]))
+		if hasIntermediateVersion(changes, sideFile) {
 			seriesByPath[destination] = fileSeries{changes, versions}
 		}
 	}
@@ -291,7 +323,8 @@ func (c *Copy) mergeFileSeries(
 	file, isMerged, applyError := applyFileChanges(ctx, other, series, c.MergeFile)
 	gitResult, lookUpError := c.LookUpInTree(merge.Tree, path)
 	isGitConflict := slices.Contains(merge.Conflicts, path)
-	if err := cmp.Or(applyError, lookUpError); err != nil || (isMerged && file == gitResult && !isGitConflict) {
+	isUnchanged := isMerged && file == gitResult && !isGitConflict
+	if err := cmp.Or(applyError, lookUpError); err != nil || (isUnchanged && len(series) == len(changes)) {
 		return File{}, seriesKeepsGitResult, err
 	}
 	isOwnChange, err := isOwn(last.commit)
@@ -301,16 +334,14 @@ func (c *Copy) mergeFileSeries(
 	}
 	// The merge by lines only spares most files this slower one.
 	mergeFile := c.newDriverMerger(merge.Ours)
-	if isMerged {
+	if isMerged && !isUnchanged {
 		file, isMerged, err = applyFileChanges(ctx, other, series, mergeFile)
 	}
 	switch {
 	case err != nil, isGitConflict && (!isMerged || !isOwnChange):
 		return File{}, seriesKeepsGitResult, err
-	case !isMerged:
-		return c.findSharedVersion(ctx, merge.Base, merge.getOtherSide(side), changes)
-	case file == gitResult && !isGitConflict:
-		return File{}, seriesKeepsGitResult, nil
+	case !isMerged, file == gitResult && !isGitConflict:
+		return c.findRevertOutsideSeries(ctx, merge, side, changes, versions[1], gitResult, isMerged)
 	}
 	// file may undo a change that merge.Theirs has. Equal content does not prove that it is the user's change, but a cherry-pick does.
 	if remaining := slices.DeleteFunc(slices.Clone(series), isPicked); isOwnChange && len(remaining) < len(series) {
@@ -321,27 +352,85 @@ func (c *Copy) mergeFileSeries(
 	if isGitConflict {
 		return File{Path: path}, seriesKeepsGitConflict, nil
 	}
+	return c.writeSeriesConflict(ctx, merge, side, file, gitResult)
+}
+
+// writeSeriesConflict returns the conflict between reverted, which has the revert by side, and gitResult.
+func (c *Copy) writeSeriesConflict(ctx context.Context, merge Merge, side oid.ID, reverted, gitResult File) (File, seriesOutcome, error) {
 	if side != merge.Ours {
-		file, gitResult = gitResult, file
+		reverted, gitResult = gitResult, reverted
 	}
-	file, err = c.writeConflict(ctx, merge.Ours, file, gitResult)
+	file, err := c.writeConflict(ctx, merge.Ours, reverted, gitResult)
 	return file, seriesConflicts, err
 }
 
-// findSharedVersion returns the newest intermediate version of changes that base..tip
-// has had and changed further, if there is one. Its results are those of mergeFileSeries.
-func (c *Copy) findSharedVersion(ctx context.Context, base, tip oid.ID, changes []fileChange) (File, seriesOutcome, error) {
+// findRevertOutsideSeries continues mergeFileSeries if the series has shown no revert. A series omits merge
+// commits, and does not apply if its changes overlap the other side's. isMerged reports that it did apply.
+func (c *Copy) findRevertOutsideSeries(
+	ctx context.Context, merge Merge, side oid.ID, changes []fileChange, final, gitResult File, isMerged bool,
+) (File, seriesOutcome, error) {
+	switch reverted, err := c.removeUndoneChange(ctx, changes, final, gitResult); {
+	case err == nil && reverted != gitResult:
+		return c.writeSeriesConflict(ctx, merge, side, reverted, gitResult)
+	case err != nil || isMerged:
+		return File{}, seriesKeepsGitResult, err
+	}
+	return c.findSharedVersion(ctx, merge.Base, merge.getOtherSide(side), changes)
+}
+
+// removeUndoneChange returns result without one of changes that it has and final lacks, or result if there is none.
+// final is the version of the side that made changes. Only the last maxIncomingChanges are compared.
+func (c *Copy) removeUndoneChange(ctx context.Context, changes []fileChange, final, result File) (File, error) {
+	if final.ID == result.ID || !final.Mode.IsRegular() || !result.Mode.IsRegular() || c.IsBinaryBlob(result) {
+		return result, nil
+	}
+	changes = slices.DeleteFunc(slices.Clone(changes[max(0, len(changes)-maxIncomingChanges):]), func(change fileChange) bool {
+		return !change.Old.Mode.IsRegular() || !change.New.Mode.IsRegular()
+	})
+	var files []File
+	for _, change := range changes {
+		files = append(files, change.Old, change.New)
+	}
+	_ = c.PrefetchFiles(ctx, files) // A read reports a missing blob.
 	for _, change := range slices.Backward(changes) {
-		hadContent, err := c.HadContent(ctx, base, tip, change.New.Path, change.New.ID)
-		if err != nil || (hadContent && change.New == changes[len(changes)-1].New) {
-			return File{}, seriesKeepsGitResult, err
+		redone, err := c.applyCleanHunks(ctx, change.Old.ID, final, change.New)
+		if err != nil {
+			return result, err
 		}
-		if hadContent && change.New.IsAbsent() {
+		if redone.ID == final.ID {
+			continue
+		}
+		undone, undoError := c.applyCleanHunks(ctx, redone.ID, result, final)
+		// Among repeated lines, Git can apply an insertion twice. It then does so in result too.
+		repeated, repeatError := c.applyCleanHunks(ctx, change.Old.ID, result, change.New)
+		if err := cmp.Or(undoError, repeatError); err != nil || (undone.ID != result.ID && repeated.ID == result.ID) {
+			return File{Path: result.Path, Mode: result.Mode, ID: undone.ID}, err
+		}
+	}
+	return result, nil
+}
+
+// findSharedVersion returns the newest intermediate version of changes that base..tip has had and changed further,
+// if there is one. If that range has also had the last version, it must have done so earlier. Its results are those of mergeFileSeries.
+func (c *Copy) findSharedVersion(ctx context.Context, base, tip oid.ID, changes []fileChange) (File, seriesOutcome, error) {
+	last := changes[len(changes)-1].New
+	versions, err := c.ListVersions(ctx, tip, base, last.Path)
+	if err != nil {
+		return File{}, seriesKeepsGitResult, err
+	}
+	// A position is one more than the index of a version's last occurrence.
+	positions := map[oid.ID]int{}
+	for index, version := range versions {
+		positions[version.ID] = index + 1
+	}
+	for _, change := range slices.Backward(changes) {
+		if positions[change.New.ID] <= positions[last.ID] {
+			continue
+		}
+		if change.New.IsAbsent() {
 			break
 		}
-		if hadContent {
-			return change.New, seriesSharesVersion, nil
-		}
+		return change.New, seriesSharesVersion, nil
 	}
 	return File{}, seriesKeepsGitResult, nil
 }
@@ -360,9 +449,9 @@ func (c *Copy) addHiddenConflicts(ctx context.Context, merge *Merge, sharedFiles
 }
 
 // listFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
-// It returns none if they are fewer than minCommitCount.
+// It returns none if the commits, including merges, are fewer than minCommitCount.
 func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID, minCommitCount int) (map[string][]fileChange, error) {
-	commits, err := c.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", "--no-merges", tip.String(), "^"+excludedTip.String())
+	commits, err := c.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", tip.String(), "^"+excludedTip.String())
 	if err != nil || len(strings.Fields(commits)) < minCommitCount {
 		return nil, err
 	}
@@ -372,7 +461,7 @@ func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID, min
 	}
 	changes := map[string][]fileChange{}
 	var commit oid.ID
-	// A commit's id precedes its changes, each of which has two fields.
+	// A commit's id precedes its changes, each of which has two fields. A merge has no output.
 	for fields := gitcli.SplitFields(output); len(fields) > 1; fields = fields[1:] {
 		if !strings.HasPrefix(fields[0], ":") {
 			if commit, err = oid.Parse(fields[0]); err != nil {
