@@ -22,7 +22,7 @@ which is newer. A rebased version is found by its authorship record, and one tha
 **Cost.** The replay walks the commit graph from the tip to that parent. This was first rejected by reading, as a read of every commit that the branch
 has gained. It needs only their parents, which the merge's search for a base visits too.
 
-**Limits.** A version that was also rebased in the clone has another parent, and is not recognized. Nor is an amend within the second of the commit.
+**Limits.** A version that was also rebased in the clone needed [a further fix](bug-replay-combines-rebased-amend.md). An amend within the second of the commit is not recognized.
 
 **Test.** `TestReplayDoesNotCombineACommitWithItsAmendFromAnotherOffice` and `TestReplayLandsACommitThatAnotherOfficeHasWithAnotherMessage`.
 

@@ -11,6 +11,6 @@ also a first push and `git causal resend`. A first push with 1,200 backports and
 **Fix.** It runs only for a replay. A replay of such a cherry-pick can still diverge, and the commands in its notice land it.
 
 **Open again.** A direct push to the majority can drop a revert through a copy that only a cut-off replica's journal records.
-Nothing in the commits tells that copy from a cherry-pick.
+[A later fix](bug-pull-of-unreplayed-copy-drops-revert.md) covers most of that.
 
-**Tests.** `TestPushMayMergeALocalCherryPickOfARevertedCommit` and `TestKnownIssueMergeWithAnUnreplayedCopyDropsItsRevert`.
+**Tests.** `TestPushMayMergeALocalCherryPickOfARevertedCommit`.

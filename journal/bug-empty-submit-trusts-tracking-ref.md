@@ -23,7 +23,7 @@ With reflogs, that one blamed a forced push, and its first advice dropped the co
 **Fix.** An empty submit is refused if the user's commit is in neither the committed tip nor a push of this clone. The client's fetch always writes a reflog, so the exception
 for clones without one is gone. A commit counts as removed by force only if the server says that this branch has had it.
 
-**Limit.** If all the unconfirmed commits have another committer, the submit only prints a notice: the user may just have pulled them.
+**Limit.** Commits of other users needed [a further fix](bug-submit-of-other-users-commits-diverges.md).
 
 **Tests.** The first one above now expects the refusal. `TestSubmitWithoutReflogsLandsACommitThatOnlyADivergedPushHadAddedToASideBranch`,
 `TestEmptySubmitInACutOffOfficeSucceedsAfterAnOwnOrAPulledProvisionalPush`.

@@ -10,6 +10,6 @@
 
 **Cost.** No fetch at that replica counts as contact during those 16 seconds.
 
-**Left.** After them, `git pull --rebase` still drops the commits until the replay succeeds.
+**Left.** After them, [only a clone with setup](bug-pull-drops-commits-of-a-blocked-replay.md) keeps the commits.
 
 **Tests.** `TestFetchHasTheProvisionalTipAfterOneFailedReplay`. The two tests of the omission now wait for it.

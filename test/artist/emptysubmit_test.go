@@ -87,3 +87,61 @@ func TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush(t *testing.T) {
 
 	require.Contains(t, alice.RunGit("ls-remote", "origin", "side"), alice.GetRevision("HEAD~1"))
 }
+
+func TestSubmitOfOtherUsersCommitsIsRefusedWhileOnlyAProvisionalPushHasThem(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		updateCommand     string
+		pushesFeatureOnly bool
+	}{
+		"fetched":               {updateCommand: "fetch"},
+		"pulled":                {updateCommand: "pull"},
+		"equal provisional tip": {updateCommand: "fetch", pushesFeatureOnly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+			s.cluster.WaitForReplicas("a", "b", "c")
+			alice, bob, carol := s.join("alice", "a"), s.joinWithClone("bob", "c"), s.join("carol", "c")
+			carol.CommitFile("feature.txt", "feature\n")
+			carol.RunGit("push", "origin", "HEAD:refs/heads/feature")
+			s.cutOffOfficeC(bob)
+			alice.CommitFile(notes, "alice\n")
+			alice.RunGit("push")
+			// A reflog has whole seconds.
+			bob.Run("sh", "-c", `GIT_COMMITTER_DATE="$(($(date +%s) - 5)) +0000" git pull origin feature`)
+			if !testCase.pushesFeatureOnly {
+				carol.CommitFile(notes, "carol\n")
+			}
+			carol.RunGit("push")
+			bob.RunGit(testCase.updateCommand)
+
+			bob.RunExpectingFailure("Submit them again once the replica has reconnected", "git", "causal", "submit")
+
+			s.reconnectOfficeC()
+			if testCase.updateCommand == "pull" {
+				bob.RunGit("reset", "--hard", "origin/feature") // The pulled commit of carol conflicts.
+			}
+			bob.runCausal("submit")
+			s.expectPushed("main", "feature.txt", "feature\n")
+			s.expectPushed("main", notes, "alice\n")
+		})
+	}
+}
+
+func TestEmptySubmitInACutOffOfficeSucceedsAfterACloneAndUpdatesOfTheBranch(t *testing.T) {
+	s, alice, bob := startCutOffOffice(t)
+	carol := artist{s.Clone("carol", "c", "--config", "lfs.fetchexclude=*"), t}
+	carol.runCausal("setup")
+	carol.limitToReplica(s, "c")
+	require.Contains(t, carol.runCausal("submit"), "Nothing to submit")
+
+	for index, command := range []string{"git fetch", "git pull --rebase", "git fetch && git merge", "git fetch && git reset --hard origin/main"} {
+		bob.RunGit("pull")
+		bob.CommitFile("bob.txt", command)
+		bob.RunGit("push")
+		carol.Run("sh", "-c", command)
+		require.Contains(t, carol.runCausal("submit"), "Nothing to submit", index)
+	}
+	require.Contains(t, alice.runCausal("submit"), "Nothing to submit")
+}

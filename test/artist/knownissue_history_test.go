@@ -124,27 +124,6 @@ func TestKnownIssueRewrittenCommitOfARevokedTokenIsPublished(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSubmitOfOtherUsersProvisionalCommitsSucceedsAndDiverges(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	s.cluster.WaitForReplicas("a", "b", "c")
-	alice, bob, carol := s.join("alice", "a"), s.joinWithClone("bob", "c"), s.join("carol", "c")
-	carol.CommitFile("feature.txt", "feature\n")
-	carol.RunGit("push", "origin", "HEAD:refs/heads/feature")
-	s.cutOffOfficeC(bob)
-	alice.CommitFile(notes, "alice\n")
-	alice.RunGit("push")
-	bob.RunGit("pull", "origin", "feature")
-	carol.CommitFile(notes, "carol\n")
-	carol.RunGit("push")
-	bob.RunGit("fetch")
-
-	bob.runWronglyAccepted("causal", "submit")
-
-	s.reconnectOfficeC()
-	testcluster.FailIfFixed(t, s.join("alice", "c").isTracked("feature.txt"), "main has the submitted commit")
-}
-
 func TestKnownIssueResendsWaitForEachOtherAfterARetractOrAForcedPush(t *testing.T) {
 	t.Parallel()
 	for name, addLostWork := range map[string]func(alice artist){

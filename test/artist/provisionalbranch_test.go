@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -213,4 +214,62 @@ func TestReplayDoesNotGuessTheScopeOfABranchFromAReleaseThatItsReplicaLacked(t *
 	bob.RunExpectingFailure("-o scope=release", "git", "push", "origin", "hotfix")
 	bob.RunGit("push", "-o", "scope=release", "origin", "hotfix")
 	s.expectReleaseScope("hotfix")
+}
+
+// blockReplayOfCarolsPush returns once replica c serves the committed tip of main instead of carol's provisional commit.
+// The replay succeeds after temporaryDirectory is created.
+func blockReplayOfCarolsPush(t *testing.T, hasSetup bool) (s *studio, carol artist, temporaryDirectory string) {
+	t.Helper()
+	t.Parallel()
+	temporaryDirectory = filepath.Join(t.TempDir(), "missing")
+	s = seedStudio(t, testcluster.Start(t, testcluster.Options{
+		ProxyAllLinks: true, GetEnvironment: func(string) []string { return []string{"TMPDIR=" + temporaryDirectory} },
+	}))
+	alice := s.join("alice", "a")
+	alice.CommitFile(notes, "1\n2\n3\n4\n5\n")
+	alice.RunGit("push")
+	bob, carol := s.join("bob", "c"), s.join("carol", "c")
+	if hasSetup {
+		carol.runCausal("setup")
+	}
+	s.cutOffOfficeC(carol)
+	carol.CommitFile(notes, "one\n2\n3\n4\n5\n")
+	require.Contains(t, carol.RunGit("push"), "provisional")
+	committedTip := alice.CommitFile(notes, "1\n2\n3\n4\nfive\n")
+	alice.RunGit("push")
+	s.cluster.Heal()
+	s.cluster.WaitForReplicas("a", "b", "c")
+	testcluster.WaitUntil(t, "replica c advertises the committed tip", func() bool {
+		return strings.HasPrefix(bob.RunGit("ls-remote", "origin", "refs/heads/main"), committedTip)
+	})
+	return s, carol, temporaryDirectory
+}
+
+func TestPullWithRebaseKeepsTheCommitsOfABlockedReplay(t *testing.T) {
+	const merged = "one\n2\n3\n4\nfive\n"
+	s, carol, temporaryDirectory := blockReplayOfCarolsPush(t, true)
+
+	carol.RunExpectingFailure("This pull was stopped", "git", "pull", "--rebase")
+	carol.RunGit("pull", "--rebase")
+
+	carol.expectFile(notes, merged)
+	carol.CommitFile("later.txt", "later\n")
+	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
+	s.reconnectOfficeC()
+	require.NotContains(t, carol.RunGit("pull", "--rebase"), "missing")
+	carol.runCausal("submit")
+	s.expectPushed("main", notes, merged)
+	s.expectPushed("main", "later.txt", "later\n")
+}
+
+func TestKnownIssueStockPullWithRebaseDropsTheCommitsOfABlockedReplay(t *testing.T) {
+	s, carol, temporaryDirectory := blockReplayOfCarolsPush(t, false)
+
+	carol.RunGit("pull", "--rebase")
+
+	testcluster.FailIfFixed(t, strings.HasPrefix(carol.RunGit("show", "HEAD:"+notes), "one"), "the branch has carol's commit")
+	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
+	s.reconnectOfficeC()
+	carol.RunGit("pull", "--rebase")
+	carol.expectFile(notes, "one\n2\n3\n4\nfive\n")
 }

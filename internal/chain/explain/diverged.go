@@ -23,17 +23,20 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	case strings.HasSuffix(diverged.Cause, unauthorizedCauseSuffix):
 		advice = "Push them again from a clone that has them. The refusal names the rebase that omits that commit.\n" +
 			"Once yours have landed, dismiss this:  git push %[4]s :%[3]s"
-	case diverged.IsRewritten && diverged.BaseRevision != "":
+	case diverged.IsRewritten && diverged.BaseRevision != "" && !diverged.IsBranchAbsent:
 		advice = "Do not merge them: that could bring back commits that were removed from the branch.\n" +
 			"Rebase them, push and dismiss this:  git fetch %[4]s %[5]s %[3]s && git rebase --onto %[4]s/%[5]s %.12[7]s %.12[6]s && " +
 			"git push --atomic %[4]s HEAD:%[5]s :%[3]s\n" +
 			"If the rebase stops at a conflict, finish it, and then run only that push.\n" +
 			"After your last notice for this branch, rebase your later local commits too:  " +
 			"git switch %[5]s && git merge-base --is-ancestor %.12[6]s HEAD && git rebase --onto %[4]s/%[5]s %.12[6]s"
-	case diverged.IsRewritten:
+	case diverged.IsRewritten, diverged.IsBranchAbsent && diverged.BaseRevision != "":
 		advice = "To keep them, push them to a new branch, which dismisses this:  " +
 			"git fetch %[4]s %[3]s && git push --atomic %[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
 			"Or discard them with git push %[4]s :%[3]s"
+	case diverged.IsBranchAbsent:
+		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && git push %[4]s %.12[6]s:refs/heads/%[5]s\n" +
+			"If that is refused, follow the refusal. Once the branch has the commits, dismiss this:  git push %[4]s :%[3]s"
 	case strings.HasSuffix(diverged.Cause, supersededCauseSuffix):
 		advice = "If the amend replaces this whole push, discard it:  git push %[4]s :%[3]s\nOtherwise keep both versions. " + advice
 	}

@@ -24,7 +24,9 @@ func (s *Service) ListDiverged(ctx context.Context, request Request, author stri
 func listDivergedRefs(view *state.View, keys state.RepositoryKeys, author string) []api.DivergedRef {
 	refs := slices.AppendSeq([]api.DivergedRef{}, keys.DivergedRefs(author).Scan(view))
 	baseByRevision := map[string]string{}
-	for _, ref := range refs {
+	for index, ref := range refs {
+		_, exists := keys.Ref(state.BranchPrefix + ref.Branch).Get(view)
+		refs[index].IsBranchAbsent = !exists
 		baseByRevision[ref.Revision] = ref.BaseRevision
 	}
 	// The state keeps whole seconds, so the number of diverged predecessors breaks ties.

@@ -175,6 +175,8 @@ func TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite(t 
 	bob.RunGit("push", "origin", "HEAD:refs/for/main")
 	bob.RunGit("revert", "--no-edit", "HEAD")
 	bob.RunGit("pull", "--no-rebase", "--no-edit")
+	// With the default message, the cut-off replica would already refuse the merge.
+	bob.RunGit("commit", "--amend", "--message", "Update")
 	merge, committedTip := bob.GetRevision("HEAD"), bob.GetRevision("origin/main")
 	bob.RunGit("remote", "set-url", "origin", repository.GetURL("c"))
 	pushProvisionally(t, bob, "main")
@@ -300,7 +302,7 @@ func TestReplayDivergesIfItsMergeWithAnUnrecordedCopyDropsARevert(t *testing.T) 
 	requireContent(t, repository.Clone("alice", "c"), "feature.txt", "feature\n")
 }
 
-func TestKnownIssueMergeWithAnUnreplayedCopyDropsItsRevert(t *testing.T) {
+func TestPushIsRefusedIfItsPullOfAnUnreplayedCopyDropsARevert(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
@@ -314,10 +316,44 @@ func TestKnownIssueMergeWithAnUnreplayedCopyDropsItsRevert(t *testing.T) {
 	bob.RunGit("pull", "--no-rebase", "--no-edit")
 
 	// Only the journal of replica c has a record of the copy.
-	_, err := bob.TryRun("git", "push", repository.GetURL("a"), "main")
+	bob.RunExpectingFailure("brings back a change to debug.txt", "git", "push", repository.GetURL("a"), "main")
 
-	testcluster.FailIfFixed(t, err != nil, err)
-	requireContent(t, repository.Clone("alice", "a"), "debug.txt", "debug\n")
+	bob.RunGit("rm", "debug.txt")
+	bob.RunGit("commit", "--message", "Revert again")
+	bob.RunGit("push", repository.GetURL("a"), "main")
+	healAndWaitForEmptyJournal(t, cluster)
+	alice := repository.Clone("alice", "c")
+	require.NoFileExists(t, alice.GetPath("debug.txt"))
+	requireContent(t, alice, "carol.txt", "carol\n")
+}
+
+func TestNoticeOfADivergedPushCreatesItsAbsentBranch(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+	alice.CommitFile("next.txt", "next\n")
+	alice.RunGit("push")
+	bob.RunGit("switch", "-c", "hotfix")
+	bob.CommitFile("first.txt", "first\n")
+	pushProvisionally(t, bob, "hotfix")
+	tip := bob.CommitFile("second.txt", "second\n")
+	pushProvisionally(t, bob, "hotfix")
+	healAndWaitForEmptyJournal(t, cluster)
+	commands := listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 2)[0])
+
+	refusal := bob.RunExpectingFailure("If it will land in release:", "sh", "-c", commands[0])
+	_, advice, _ := strings.Cut(refusal, "If it will land in release:")
+	scopeCommand, _, _ := strings.Cut(advice, "\n")
+	bob.Run("sh", "-c", scopeCommand)
+	bob.Run("sh", "-c", commands[1])
+	for _, command := range listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0]) {
+		bob.Run("sh", "-c", command)
+	}
+
+	require.Equal(t, tip+"\trefs/heads/hotfix", bob.RunGit("ls-remote", "origin", "hotfix", "refs/diverged/*"))
 }
 
 func TestKnownIssueSubmitAddsAFileToAMovedDirectory(t *testing.T) {

@@ -3,6 +3,7 @@ package repo
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"causal.example/causal/internal/chain"
@@ -37,8 +38,12 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 		return nil
 	}
 	// The search also finds local cherry-picks, so it would refuse ordinary pushes of long histories.
-	if p.hasUncheckedMerges {
-		unrecordedCopies, err := objects.findUnrecordedCopies(plan.NewCommits)
+	hasProvisionalPull, err := objects.hasPullOfNewCommit(merges, plan.NewCommits)
+	if err != nil {
+		return err
+	}
+	if p.hasUncheckedMerges || hasProvisionalPull {
+		unrecordedCopies, err := objects.findUnrecordedCopies(plan.NewCommits, !p.hasUncheckedMerges)
 		if err != nil {
 			return err
 		}
@@ -56,9 +61,28 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 	return nil
 }
 
+// pullSubjectPattern matches the default message of a merge by "git pull", or of a remote-tracking ref.
+var pullSubjectPattern = regexp.MustCompile(`^Merge (branch '[^']+' of |remote-tracking branch ')`)
+
+// hasPullOfNewCommit reports whether one of merges has pulled one of newCommits, as after a pull from a cut-off replica.
+func (h *history) hasPullOfNewCommit(merges, newCommits []oid.ID) (bool, error) {
+	isPulled := map[oid.ID]bool{}
+	for _, id := range merges {
+		merge, err := h.git.ReadCommit(id)
+		if err != nil {
+			return false, err
+		}
+		if pullSubjectPattern.MatchString(merge.Message) {
+			isPulled[merge.Parents[1]] = true
+		}
+	}
+	return slices.ContainsFunc(newCommits, func(commit oid.ID) bool { return isPulled[commit] }), nil
+}
+
 // findUnrecordedCopies maps each of commits to the later ones with its author, committer, message and changes.
 // The state has no record of a copy that another replica has made for a provisional submit and has not replayed yet.
-func (h *history) findUnrecordedCopies(commits []oid.ID) (map[oid.ID][]oid.ID, error) {
+// comparesCommitTime also requires one committer time, which a server's copy keeps and a cherry-pick does not.
+func (h *history) findUnrecordedCopies(commits []oid.ID, comparesCommitTime bool) (map[oid.ID][]oid.ID, error) {
 	commitsByHeader := map[[sha256.Size]byte][]oid.ID{}
 	for _, id := range commits {
 		commit, err := h.git.ReadCommit(id)
@@ -66,7 +90,11 @@ func (h *history) findUnrecordedCopies(commits []oid.ID) (map[oid.ID][]oid.ID, e
 			return nil, err
 		}
 		if len(commit.Parents) == 1 {
-			header := sha256.Sum256(fmt.Appendln(nil, commit.Author.Email, commit.Author.Time.Unix(), commit.Committer.Email, commit.Message))
+			fields := fmt.Appendln(nil, commit.Author.Email, commit.Author.Time.Unix(), commit.Committer.Email, commit.Message)
+			if comparesCommitTime {
+				fields = fmt.Appendln(fields, commit.Committer.Time.Unix())
+			}
+			header := sha256.Sum256(fields)
 			commitsByHeader[header] = append(commitsByHeader[header], id)
 		}
 	}

@@ -2,12 +2,17 @@ package repo
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -55,7 +60,111 @@ func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
 			}
 		}
 	}
+	return r.refuseRebasedAmends()
+}
+
+// refuseRebasedAmends is refuseAmendedCommits for versions with different parents, which must also share their subject.
+func (r updateReplay) refuseRebasedAmends() error {
+	landedByKey, err := r.indexExclusiveCommits(r.tip, r.update.NewTip)
+	if err != nil {
+		return err
+	}
+	var pushedByKey map[string][]oid.ID
+	for _, id := range r.unlanded {
+		key, err := r.getVersionKey(id)
+		if err != nil {
+			return err
+		}
+		if len(landedByKey[key]) == 0 {
+			continue
+		}
+		if pushedByKey == nil {
+			if pushedByKey, err = r.indexExclusiveCommits(r.update.NewTip, r.tip); err != nil {
+				return err
+			}
+		}
+		// Several commits with one key on the pushed side are a script's series.
+		if len(pushedByKey[key]) == 1 {
+			if err := r.refuseDifferentVersions(id, landedByKey[key]); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
+}
+
+// refuseDifferentVersions returns nil if one of versions, which are oldest first, is a rebase of pushedID, or if neither side was rewritten.
+func (r updateReplay) refuseDifferentVersions(pushedID oid.ID, versions []oid.ID) error {
+	pushed, err := r.git.ReadCommit(pushedID)
+	if err != nil {
+		return err
+	}
+	var refusal error
+	for _, versionID := range versions {
+		version, err := r.git.ReadCommit(versionID)
+		if err != nil {
+			return err
+		}
+		if !version.Committer.Time.After(version.Author.Time) && !pushed.Committer.Time.After(pushed.Author.Time) {
+			continue
+		}
+		if isEqual, err := r.isRebaseOf(version, pushedID); isEqual || err != nil {
+			return err
+		}
+		refusal = explain.RefuseAmendedReplay(pushedID.String(), versionID.String(), pushed.Committer.Time.After(version.Committer.Time))
+	}
+	return refusal
+}
+
+// isRebaseOf reports whether the rebase of original onto the parent of version is clean, and has the tree of version.
+func (r updateReplay) isRebaseOf(version *object.Commit, original oid.ID) (bool, error) {
+	rebasedID, err := r.merger.Rebase(r.ctx, version.Parents[0], []oid.ID{original})
+	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap || errors.Is(err, gitstore.ErrPathConflict) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	rebased, err := r.merger.Workspace.ReadCommit(rebasedID)
+	return err == nil && rebased.Tree == version.Tree, err
+}
+
+// indexExclusiveCommits returns the commits of excludedTip..tip that have one parent, oldest first, by getVersionKey.
+func (r updateReplay) indexExclusiveCommits(tip, excludedTip oid.ID) (map[string][]oid.ID, error) {
+	commits, err := r.listExclusiveCommits(r.git, tip, excludedTip)
+	if err != nil {
+		return nil, err
+	}
+	commitsByKey := map[string][]oid.ID{}
+	for _, id := range commits {
+		key, err := r.getVersionKey(id)
+		if err != nil {
+			return nil, err
+		}
+		commitsByKey[key] = append(commitsByKey[key], id)
+	}
+	delete(commitsByKey, "")
+	return commitsByKey, nil
+}
+
+// getVersionKey returns a digest of the author, author time and subject of a commit with one parent, and otherwise "".
+func (r updateReplay) getVersionKey(id oid.ID) (string, error) {
+	if cached, isCached := r.versionKeys.Load(id); isCached {
+		key, _ := cached.(string)
+		return key, nil
+	}
+	commit, err := r.git.ReadCommit(id)
+	if err != nil {
+		return "", err
+	}
+	key := ""
+	if len(commit.Parents) == 1 {
+		subject, _, _ := strings.Cut(commit.Message, "\n")
+		digest := sha256.Sum256(fmt.Appendln(nil, commit.Author.Email, commit.Author.Time.Unix(), subject))
+		key = string(digest[:])
+	}
+	r.versionKeys.Store(id, key)
+	return key, nil
 }
 
 // listVersionsOfEither is listLandedVersions for pushed and for its rebased copy stored, to which "git causal submit" moves the branch.

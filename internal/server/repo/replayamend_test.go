@@ -14,6 +14,11 @@ func amendCommit(clone *testcluster.Shell, arguments string) {
 	clone.Run("sh", "-c", `GIT_COMMITTER_DATE="$(($(git log -1 --format=%ct) + 5)) +0000" git commit --amend `+arguments)
 }
 
+// rebaseOntoMain runs "git pull --rebase" from remote, at a later time than the commit's.
+func rebaseOntoMain(clone *testcluster.Shell, remote string) {
+	clone.Run("sh", "-c", `GIT_COMMITTER_DATE="$(($(git log -1 --format=%ct) + 5)) +0000" git pull --rebase "$1" main`, "sh", remote)
+}
+
 func TestReplayDoesNotCombineACommitWithItsAmendFromAnotherOffice(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct{ isAmendProvisional, isRebased bool }{
@@ -115,8 +120,31 @@ func TestReplayDoesNotCombineARebasedSubmitWithTheAmendOfItsCopy(t *testing.T) {
 	require.NoFileExists(t, bob.GetPath("removed.txt"))
 }
 
-func TestKnownIssueReplayCombinesACommitWithItsRebasedAmend(t *testing.T) {
+func TestReplayDoesNotCombineACommitWithItsProvisionalRebasedAmend(t *testing.T) {
 	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "c"), repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	alice.CommitFile("alice.txt", "alice\n")
+	pushProvisionally(t, alice, "main")
+	bob.CommitFile("removed.txt", "removed\n")
+	bob.RunGit("push", repository.GetURL("a"), "main")
+	bob.Run("sh", "-c", "git rm removed.txt && echo amended > amended.txt && git add amended.txt")
+	amendCommit(bob, "--no-edit")
+	rebaseOntoMain(bob, "origin")
+	pushProvisionally(t, bob, "main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("fetch")
+	require.NotContains(t, bob.RunGit("ls-tree", "origin/main"), "amended.txt")
+	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "another version of commit")
+}
+
+// replayCommitWithRebasedAmend returns the files of main after the replay of a commit whose rebased amend the majority has.
+func replayCommitWithRebasedAmend(t *testing.T, amendArguments string) string {
+	t.Helper()
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
 	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
@@ -126,8 +154,8 @@ func TestKnownIssueReplayCombinesACommitWithItsRebasedAmend(t *testing.T) {
 	bob.CommitFile("removed.txt", "removed\n")
 	pushProvisionally(t, bob, "HEAD:refs/for/main")
 	bob.Run("sh", "-c", "git rm removed.txt && echo amended > amended.txt && git add amended.txt")
-	amendCommit(bob, "--no-edit")
-	bob.RunGit("pull", "--rebase", repository.GetURL("a"), "main")
+	amendCommit(bob, amendArguments)
+	rebaseOntoMain(bob, repository.GetURL("a"))
 	bob.RunGit("push", repository.GetURL("a"), "HEAD:refs/for/main")
 
 	healAndWaitForEmptyJournal(t, cluster)
@@ -135,5 +163,44 @@ func TestKnownIssueReplayCombinesACommitWithItsRebasedAmend(t *testing.T) {
 	bob.RunGit("fetch")
 	files := bob.RunGit("ls-tree", "--name-only", "origin/main")
 	require.Contains(t, files, "amended.txt")
+	return files
+}
+
+func TestReplayDoesNotCombineACommitWithAnAmendRebasedOntoTheMajority(t *testing.T) {
+	t.Parallel()
+	require.NotContains(t, replayCommitWithRebasedAmend(t, "--no-edit"), "removed.txt")
+}
+
+func TestReplayLandsCommitsThatWereOnlyRebasedInAnotherOffice(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	alice.RunGit("push")
+	bob.CommitFile(script, "one\n2\n3\n4\n5\n6\n7\n8\n9\n")
+	// These two have one author time and one message.
+	bob.CommitFile("first.txt", "first\n")
+	bob.Run("sh", "-c", "echo second > second.txt && git add second.txt && git commit --reuse-message HEAD")
+	bob.CommitFile("last.txt", "last\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	bob.RunGit("reset", "--hard", "HEAD~2")
+	rebaseOntoMain(bob, repository.GetURL("a"))
+	bob.RunGit("push", repository.GetURL("a"), "main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("pull")
+	requireContent(t, bob, script, "one\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	requireContent(t, bob, "second.txt", "second\n")
+	requireContent(t, bob, "last.txt", "last\n")
+}
+
+func TestKnownIssueReplayCombinesACommitWithItsRewordedAndRebasedAmend(t *testing.T) {
+	t.Parallel()
+
+	files := replayCommitWithRebasedAmend(t, "--message Reworded")
+
 	testcluster.FailIfFixed(t, !strings.Contains(files, "removed.txt"), files)
 }

@@ -102,6 +102,7 @@ func (s *Service) canReplay() bool {
 func (s *Service) replayJournal() error {
 	s.replay.startTime.Store(new(time.Now()))
 	defer s.replay.startTime.Store(nil)
+	defer s.versionKeys.Clear()
 	for s.canReplay() && s.ctx.Err() == nil {
 		due := s.replay.selectDue(s.journal.List())
 		if len(due) == 0 {
@@ -227,16 +228,19 @@ func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, c
 			return isBranchCreation(command) && affectsNewBranch(entry, command.Ref)
 		})
 	})
-	for _, entry := range s.listFailingEntries(repository) {
-		if sharesBranch(entry) {
-			return api.Refusef(
-				api.CodeUnavailable,
-				"%s\nNothing was changed. Push through another replica, or again once an admin has fixed the cause.",
-				s.describeFailingEntry(entry),
-			)
-		}
+	failing := s.listFailingEntries(repository)
+	// An entry that is left has failed, or depends on one that has.
+	if len(failing) == 0 || !slices.ContainsFunc(s.journal.List(), func(entry *pushjournal.Entry) bool {
+		failure, _ := s.replay.getFailure(entry)
+		return entry.Repository == repository && !failure.isDamaged && sharesBranch(entry)
+	}) {
+		return nil
 	}
-	return nil
+	return api.Refusef(
+		api.CodeUnavailable,
+		"%s\nNothing was changed. Push through another replica, or again once an admin has fixed the cause.",
+		s.describeFailingEntry(failing[max(slices.IndexFunc(failing, sharesBranch), 0)]),
+	)
 }
 
 func affectsNewBranch(entry *pushjournal.Entry, refName string) bool {

@@ -1,7 +1,9 @@
 package repo
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync"
 
@@ -22,11 +24,15 @@ func (s *Service) ListMissingRevisions(
 	}
 	s.waitForShortReplay(ctx, request.Repository)
 	// Reading the journal before the state cannot miss a push that is replayed in between.
-	hasUnreplayedPushes := len(s.listServableEntries(request.Repository)) > 0
+	entries := s.listServableEntries(request.Repository)
+	servedTips, isReplayBlocked := collectTips(entries), s.isReplayBlocked(entries)
 	readView := func(ctx context.Context, read func(*state.View) error) (isStale bool, err error) {
 		isStale = s.database.ReadBarrier(ctx) != nil
 		// The store then has every tip as of the barrier, so a commit that it has not received was not accepted.
 		refs, err := s.objects.ListServableRefs(ctx, request.Repository)
+		if err == nil && isReplayBlocked {
+			err = s.omitOutdatedTips(request.Repository, refs.List, servedTips)
+		}
 		if err != nil {
 			return isStale, err
 		}
@@ -35,7 +41,14 @@ func (s *Service) ListMissingRevisions(
 	missing, isStale, err = queryView(ctx, s, request, readView, func(current *session) (api.RevisionList, error) {
 		return current.listMissingRevisions(body.Revisions)
 	})
-	return missing, isStale || hasUnreplayedPushes, err
+	if !isReplayBlocked {
+		return missing, isStale || len(entries) > 0, err
+	}
+	// A fetch moves a branch back from an omitted tip, so the clone must learn that its commits are missing, as at any other replica.
+	return missing, isStale || slices.ContainsFunc(missing.Revisions, func(pushed api.BranchRevision) bool {
+		_, isServed := servedTips[cmp.Or(pushed.Ref, state.BranchPrefix+state.GetBranchName(pushed.Branch))]
+		return isServed
+	}), err
 }
 
 func (s *session) listMissingRevisions(revisions []api.BranchRevision) (api.RevisionList, error) {

@@ -171,8 +171,8 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 }
 
 // checkUnconfirmedBase returns nil if the committed branch.Tip has s.base. Otherwise it refuses the submit if s.base has a
-// commit of the user's that this clone has not pushed to branch, and else notifies the user. No refusal reaches the
-// author of a commit that only another user's provisional push has, if that push diverges.
+// commit that the user added to branch and this clone has not pushed, and else notifies the user. No refusal reaches the
+// submitter of a commit that only another user's provisional push has, if that push diverges.
 func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) error {
 	committedTip, err := oid.Parse(branch.Tip)
 	if err != nil {
@@ -198,7 +198,8 @@ func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) e
 	return nil
 }
 
-// findUnconfirmedCommit returns the user's newest commit in committedTip..s.base, unless this clone has pushed it or its original to branch.
+// findUnconfirmedCommit returns the newest commit in committedTip..s.base that the user has made, or has taken from
+// another branch, unless this clone has pushed it or its original to branch.
 func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
 	record, recordError := s.store.ReadPushRecord()
 	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
@@ -219,7 +220,8 @@ func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, comm
 	}
 	pushed, pushedError := s.workingCopy.SummarizeCommits(ctx, pushedTips, []oid.ID{committedTip}, -1)
 	commits, err := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, []oid.ID{committedTip}, -1)
-	if err := cmp.Or(pushedError, err); err != nil {
+	isUnpulledTip, reflogError := s.workingCopy.CollectUnpulledTips(ctx, branch)
+	if err := cmp.Or(pushedError, err, reflogError); err != nil {
 		return oid.Zero, err
 	}
 	isPushed := map[string]bool{}
@@ -228,7 +230,9 @@ func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, comm
 	}
 	for _, commit := range commits {
 		// The server gives the merge that it makes for a submit the submitter's address.
-		if commit.CommitterEmail == ownEmail && len(commit.Parents) < 2 && !isPushed[commit.CopyKey] {
+		isOwn := commit.CommitterEmail == ownEmail && len(commit.Parents) < 2
+		isMergeOfPush := len(commit.Parents) == 2 && slices.Contains(pushedTips, commit.Parents[1])
+		if (isOwn || isUnpulledTip[commit.ID] && !isMergeOfPush) && !isPushed[commit.CopyKey] {
 			return commit.ID, nil
 		}
 	}

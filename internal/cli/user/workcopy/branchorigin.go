@@ -56,6 +56,30 @@ func readReflogEntries(ctx context.Context, git gitcli.Runner, ref string) ([]re
 	return entries, err
 }
 
+// CollectUnpulledTips returns the commits that the local branch has moved to before its remote-tracking ref did,
+// except those that this clone has pushed. It omits the branch's creation, for which a clone has no remote-tracking entry.
+func (c *Copy) CollectUnpulledTips(ctx context.Context, branch string) (map[oid.ID]bool, error) {
+	local, localError := readReflogEntries(ctx, c.Git, "refs/heads/"+branch)
+	tracked, trackedError := readReflogEntries(ctx, c.Git, c.GetTrackingRef(branch))
+	if err := cmp.Or(localError, trackedError); err != nil || len(local) == 0 {
+		return nil, err
+	}
+	// The entries are newest first, so the oldest one of each commit decides.
+	fetchTimes := map[oid.ID]int64{}
+	for _, entry := range tracked {
+		if fetchTimes[entry.commit] = entry.unixTime; entry.subject == pushReflogSubject {
+			fetchTimes[entry.commit] = 0
+		}
+	}
+	isUnpulled := map[oid.ID]bool{}
+	for _, entry := range local {
+		fetchTime, isFetched := fetchTimes[entry.commit]
+		isUnpulled[entry.commit] = !isFetched || fetchTime > entry.unixTime
+	}
+	delete(isUnpulled, local[len(local)-1].commit)
+	return isUnpulled, nil
+}
+
 // FindParentBranch returns the branch that branch was created from according to
 // its upstream or the reflogs, or "" if they do not say.
 func (c *Copy) FindParentBranch(ctx context.Context, branch string) (string, error) {
@@ -179,7 +203,7 @@ func (c *Copy) HasTrackingRef(ctx context.Context, name string) (bool, error) {
 // HasPushedBranch reports whether the reflog of the remote-tracking ref of branch has a push from this clone.
 func (c *Copy) HasPushedBranch(ctx context.Context, branch string) (bool, error) {
 	entries, err := readReflogEntries(ctx, c.Git, c.GetTrackingRef(branch))
-	return slices.ContainsFunc(entries, func(entry reflogEntry) bool { return entry.subject == "update by push" }), err
+	return slices.ContainsFunc(entries, func(entry reflogEntry) bool { return entry.subject == pushReflogSubject }), err
 }
 
 // listedWorktree is a working tree of the clone. branch is empty if its HEAD is detached.
