@@ -52,9 +52,9 @@ func (f *mergedFile) isVoidReplacedByFile() bool {
 	return !f.isMergeable && f.ours.position.IsVoid && !f.ordered.at.isAbsent() && !f.ordered.at.hasSameContent(f.ours.at)
 }
 
-// isRestoredOnlyInBase reports whether a cherry-pick removes a file that an unpushed commit had put back above the
-// delete that Ours is at, or as the destination of a retracted move. The correction of a merge that discarded the
-// delete, or that took the move, has that result.
+// isRestoredOnlyInBase reports whether a cherry-pick removes a file that Ours lacks, and that Base has only from an
+// unpushed commit or as the destination of a retracted move. The correction of a merge has that result if the merge
+// discarded a delete, took a retracted move, or followed a rename to a path that no chain has the asset at.
 func (p *mergePlanner) isRestoredOnlyInBase(key filekey.Key) (bool, error) {
 	file := p.files[key]
 	base, ours := file.base.position, file.ours.position
@@ -62,7 +62,7 @@ func (p *mergePlanner) isRestoredOnlyInBase(key filekey.Key) (bool, error) {
 	if p.query.Kind != KindCherryPick || !isRemoved {
 		return false, nil
 	}
-	if base.IsEdit && base.Index == ours.Index && ours.Index > file.stored.record.Head.BaseIndex {
+	if base.IsEdit && base.Index == ours.Index {
 		return true, nil
 	}
 	return file.stored.hasVoidMove(file.base.at)
@@ -148,8 +148,8 @@ func (e *evaluation) isMovedWithoutRemoval(chain *fileChain, scope Scope, moveIn
 }
 
 // findUndoneDelete returns nil unless another scope has moved the asset in parent from a path at which a parent of step
-// has deleted it, or from which it moved it before that. It then returns the head of that path. Git merges the two
-// without a conflict if the move changed the bytes.
+// has deleted it, or from which it moved it before that. It then returns the link that removed it from that path. Git
+// merges the two without a conflict at the destination if the move changed the bytes.
 func (e *evaluation) findUndoneDelete(step *step, chain *fileChain, parent snapshot) (*Link, error) {
 	if parent.isAbsent() || !chain.record.Head.Content.IsZero() {
 		return nil, nil
@@ -158,28 +158,109 @@ func (e *evaluation) findUndoneDelete(step *step, chain *fileChain, parent snaps
 	if err != nil {
 		return nil, err
 	}
+	for _, scope := range merged.scopes {
+		if link, err := e.findDeleteOfMovedAsset(step, scope, chain.file.Key, parent); err != nil || link != nil {
+			return link, err
+		}
+	}
+	return nil, nil
+}
+
+// findDeleteOfMovedAsset is findUndoneDelete for the moves of one scope, which end at key. It follows them back only
+// through paths that are absent in all parents of step.
+func (e *evaluation) findDeleteOfMovedAsset(step *step, scope Scope, key filekey.Key, parent snapshot) (*Link, error) {
 	var readError error
+	var deleteBeforeReuse *Link
 	isAbsentInParents := func(source MoveMember) bool {
 		versions, err := e.readSnapshots(step.parents, source.Key)
+		if err == nil && deleteBeforeReuse == nil {
+			deleteBeforeReuse, err = e.findDeleteBeforeReuse(step, scope, source.LinkID)
+		}
 		readError = cmp.Or(readError, err)
 		return !slices.ContainsFunc(versions, func(at snapshot) bool { return !at.isAbsent() })
 	}
-	for _, scope := range merged.scopes {
-		deleted, err := e.findVersionSource(scope, chain.file.Key, parent, isAbsentInParents,
-			func(source MoveMember) (bool, error) { return e.isDeletedByParent(step, scope, source.LinkID) })
-		if err := cmp.Or(readError, err); err != nil {
+	deleted, err := e.findVersionSource(scope, key, parent, isAbsentInParents,
+		func(source MoveMember) (bool, error) { return e.isDeletedByParent(step, scope, source.LinkID) })
+	if err := cmp.Or(readError, err); err != nil || deleted == nil {
+		return deleteBeforeReuse, err
+	}
+	deletedChain, err := e.getChain(step.scope, deleted.Key)
+	if err != nil {
+		return nil, err
+	}
+	return new(deletedChain.record.Head), nil
+}
+
+// findDeleteBeforeReuse is isDeletedByParent for a delete that is not the head, because another asset has taken its
+// path since. It returns that delete, or nil.
+func (e *evaluation) findDeleteBeforeReuse(step *step, scope Scope, source LinkID) (*Link, error) {
+	chain, err := e.getChain(step.scope, source.Key)
+	if err != nil {
+		return nil, err
+	}
+	e.readSet.add(chain.file)
+	head := chain.record.Head
+	if head.Index < head.BaseIndex+2 {
+		return nil, nil
+	}
+	lastIndex, arrival, err := e.findLastSharedVersion(chain, scope, source.Index)
+	if err != nil || lastIndex == OffChain {
+		return nil, err
+	}
+	links, err := chain.listEdits(lastIndex, head.Index-1)
+	index := slices.IndexFunc(links, func(link Link) bool { return link.Content.IsZero() || link.Move.IsSource() })
+	if err != nil || index < 0 || links[index].Move.IsSource() {
+		return nil, err
+	}
+	removal := links[index]
+	if !arrival.IsBase() {
+		// scope has put the asset back after it merged the delete.
+		if hasDelete, err := e.History.IsAncestor(removal.Revision, arrival.Revision); err != nil || hasDelete {
 			return nil, err
 		}
-		if deleted == nil {
+	}
+	hasDelete, err := containsMatch(step.parents, func(parent oid.ID) (bool, error) {
+		position, err := chain.getCommitPosition(parent)
+		return position >= removal.Index, err
+	})
+	if err != nil || !hasDelete {
+		return nil, err
+	}
+	return &removal, nil
+}
+
+// findLastSharedVersion returns the index of the last live link of chain that has a version of the asset which the link
+// of scope at moveIndex moves away, or OffChain. arrival is the first link of scope with that asset at this path.
+func (e *evaluation) findLastSharedVersion(chain *fileChain, scope Scope, moveIndex int) (_ int, arrival Link, _ error) {
+	source, err := e.getChain(scope, chain.file.Key)
+	if err != nil {
+		return OffChain, arrival, err
+	}
+	lastIndex := OffChain
+	for index := moveIndex - 1; index >= source.record.Head.BaseIndex && !arrival.Move.IsDestination(); index-- {
+		link, err := source.getLink(index)
+		if err != nil {
+			return OffChain, arrival, err
+		}
+		if link.IsVoid {
 			continue
 		}
-		deletedChain, err := e.getChain(step.scope, deleted.Key)
-		if err != nil {
-			return nil, err
+		if link.Content.IsZero() {
+			break
 		}
-		return new(deletedChain.record.Head), nil
+		arrival = link
+		for {
+			found, err := chain.findLinkAbove(lastIndex, getLinkSnapshot(link), oid.Zero)
+			if err != nil {
+				return OffChain, arrival, err
+			}
+			if found == OffChain {
+				break
+			}
+			lastIndex = found
+		}
 	}
-	return nil, nil
+	return lastIndex, arrival, nil
 }
 
 // isDeletedByParent reports whether a parent of step has deleted the asset that source, a link of scope, moves away.
