@@ -95,6 +95,9 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 // Error returns the message.
 func (r *Refusal) Error() string { return r.Message }
 
+// UnknownRoutePrefix starts the message of a CodeNotFound for a route that the server does not have.
+const UnknownRoutePrefix = "There is no route"
+
 // Refusef returns a refusal with a formatted message and no other facts.
 func Refusef(code Code, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}

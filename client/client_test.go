@@ -86,6 +86,17 @@ func TestOutcomeOfAWriteAcrossReplicas(t *testing.T) {
 	}
 }
 
+func TestUnknownRouteAdvisesAnUpgrade(t *testing.T) {
+	replicaURL := startReplica(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusNotFound)
+		_ = json.NewEncoder(writer).Encode(api.Refusef(api.CodeNotFound, `There is no route POST "/locks".`))
+	})
+
+	_, err := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}}).Lock(t.Context(), api.LockRequest{Paths: []string{"a"}})
+
+	require.ErrorContains(t, err, "upgrade the replicas")
+}
+
 func TestWriteThatWasNeverSentIsUnavailable(t *testing.T) {
 	errUnreachable := errors.New("unreachable")
 	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errUnreachable }}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -261,6 +262,9 @@ func (c *Client) send(request *http.Request, isWrite bool, headerTimeout time.Du
 	var refusal api.Refusal
 	if decodeBody(response.Body, MaxReplySize, &refusal) != nil || refusal.Code == "" {
 		return nil, c.convertStatus(response, isWrite)
+	}
+	if refusal.Code == api.CodeNotFound && strings.HasPrefix(refusal.Message, api.UnknownRoutePrefix) {
+		refusal.Message += " The server may be older than this client. Ask an admin to upgrade the replicas."
 	}
 	return nil, &refusal
 }

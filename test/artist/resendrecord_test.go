@@ -340,6 +340,22 @@ func TestResendSendsTheLastVersionAfterAPrune(t *testing.T) {
 	alice.expectNothingToResend()
 }
 
+func TestResendKeepsTheEarlierVersionOfAMovedAssetWhoseEditIsAbsent(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("mv", harbor, bay)
+	alice.runCausal("submit", "-m", "Move the harbor")
+	alice.RunGit("sparse-checkout", "set", "Other")
+	alice.runCausal("prune")
+	restore()
+
+	require.Contains(t, alice.runCausal("resend"), "The last version of "+bay)
+
+	studio.expectPushed("main", bay, "harbor v0")
+}
+
 func TestResendOfAnAmendedEditAsksForARetractThatWasNotRecorded(t *testing.T) {
 	studio := startSingleReplicaStudio(t)
 	alice := studio.joinWithClone("alice", "a")

@@ -100,5 +100,5 @@ func (h *Handler) getStatus(*exchange) (api.Status, bool, error) {
 }
 
 func refuseUnknownRoute(call *exchange) error {
-	return api.Refusef(api.CodeNotFound, "There is no route %.20s %.200q.", call.request.Method, call.request.URL.Path)
+	return api.Refusef(api.CodeNotFound, "%s %.20s %.200q.", api.UnknownRoutePrefix, call.request.Method, call.request.URL.Path)
 }

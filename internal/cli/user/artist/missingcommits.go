@@ -10,6 +10,9 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// absentTipQuery is missing from every server. One that ignores the field Ref returns it without that.
+var absentTipQuery = buildTipQuery(api.DefaultBranch, oid.ID{1})
+
 // findMissingRevisions returns those of revisions that a majority does not have.
 func findMissingRevisions(
 	ctx context.Context, server *client.Client, revisions []api.BranchRevision,
@@ -17,12 +20,20 @@ func findMissingRevisions(
 	isMissing := map[api.BranchRevision]bool{}
 	// A tenth of api.MaxBatchSize keeps a body with long branch names below the server's size limit.
 	for batch := range slices.Chunk(revisions, api.MaxBatchSize/10) {
+		needsRefs := slices.ContainsFunc(batch, func(query api.BranchRevision) bool { return query.Ref != "" })
+		if needsRefs {
+			batch = append(batch, absentTipQuery)
+		}
 		missing, isStale, err := server.ListMissingRevisions(ctx, batch)
 		if err := requireCurrent(isStale, err); err != nil {
 			return nil, err
 		}
 		for _, revision := range missing {
 			isMissing[revision] = true
+		}
+		if needsRefs && !isMissing[absentTipQuery] {
+			return nil, refuse(api.CodeInvalid, "The server is older than this client, and cannot tell which of your pushes it lacks.",
+				"Do not pull until an admin has upgraded the replicas. Then run:  git causal resend")
 		}
 	}
 	return isMissing, nil

@@ -142,7 +142,10 @@ func (c *refCheck) findSupersededTips(ctx context.Context) (map[branchCommit]boo
 	if err := requireCurrent(isStale, err); err != nil {
 		return nil, err
 	}
-	isSuperseded := map[branchCommit]bool{}
+	isSuperseded, err := c.findRecordedRemovals(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for branch := range c.reflogs {
 		if slices.ContainsFunc(scopes.Scopes, func(scope api.Scope) bool { return scope.Trunk == branch }) {
 			continue
@@ -164,6 +167,28 @@ func (c *refCheck) findSupersededTips(ctx context.Context) (map[branchCommit]boo
 		}
 	}
 	return isSuperseded, nil
+}
+
+// findRecordedRemovals returns the commits that the clone's recorded forced updates have removed, and that it has not seen on their branch since.
+// The reflog does not show such an update once the server has its new tip again.
+func (c *refCheck) findRecordedRemovals(ctx context.Context) (map[branchCommit]bool, error) {
+	isRemoved := map[branchCommit]bool{}
+	for _, update := range c.record.Updates {
+		branch, isBranch := strings.CutPrefix(update.Ref, api.BranchRefPrefix)
+		isAbsent := func(commit oid.ID) bool { return commit.IsZero() || !c.workingCopy.HasObject(ctx, commit) }
+		if !isBranch || isAbsent(update.RemovedTip) || isAbsent(update.NewTip) {
+			continue
+		}
+		keptTips := slices.DeleteFunc([]oid.ID{update.NewTip, c.trackingTips[branch]}, oid.ID.IsZero)
+		removed, err := c.workingCopy.SummarizeCommits(ctx, []oid.ID{update.RemovedTip}, keptTips, -1)
+		if err != nil {
+			return nil, err
+		}
+		for _, commit := range removed {
+			isRemoved[branchCommit{branch, commit.ID}] = true
+		}
+	}
+	return isRemoved, nil
 }
 
 // findPushedCommits fills c.isPushedCommit with the missing commits that a push of this clone brought to

@@ -95,30 +95,39 @@ func (c *Copy) IsAmbiguousMove(ctx context.Context, commit oid.ID, source, desti
 
 // listMovedPaths returns all the candidates of FindMovedPath.
 func (c *Copy) listMovedPaths(ctx context.Context, commit oid.ID, path string, isForward bool) ([]string, error) {
+	key := filekey.FromPath(path)
+	paths, err := c.mapMovedPaths(ctx, commit, isForward, func(other filekey.Key) bool { return other == key })
+	return paths[key], err
+}
+
+// mapMovedPaths is listMovedPaths for each selected file.
+func (c *Copy) mapMovedPaths(
+	ctx context.Context, commit oid.ID, isForward bool, isSelected func(filekey.Key) bool,
+) (map[filekey.Key][]string, error) {
 	differences, err := c.DiffWithParent(ctx, commit)
 	if err != nil {
 		return nil, err
 	}
-	var paths []string
+	paths := map[filekey.Key][]string{}
 	changes := make([]chain.Change, len(differences))
 	for index, difference := range differences {
 		changes[index] = difference.toChange()
 	}
 	moves, err := chain.DetectMoves(changes, nil, localEvidence{ctx: ctx, workingCopy: c})
 	for _, move := range moves {
-		index := slices.IndexFunc(move, func(member chain.MovedChange) bool {
-			return filekey.FromPath(changes[member.Index].Path) == filekey.FromPath(path)
-		})
-		if index < 0 {
-			continue
-		}
-		for _, other := range move {
-			source, destination := other, move[index]
-			if isForward {
-				source, destination = destination, source
+		for _, member := range move {
+			key := filekey.FromPath(changes[member.Index].Path)
+			if !isSelected(key) || paths[key] != nil {
+				continue
 			}
-			if source.IsSource() && source.OldAsset == destination.NewAsset {
-				paths = append(paths, changes[other.Index].Path)
+			for _, other := range move {
+				source, destination := other, member
+				if isForward {
+					source, destination = destination, source
+				}
+				if source.IsSource() && source.OldAsset == destination.NewAsset {
+					paths[key] = append(paths[key], changes[other.Index].Path)
+				}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -19,7 +20,7 @@ func (c *Copy) ListIntroducedPointerFiles(ctx context.Context, tip oid.ID) ([]Po
 }
 
 // OmitVersions copies the unpushed ancestors of tip, and returns the copy of tip. Where a
-// commit has one of versions, its copy has the version of its first parent instead.
+// commit has one of versions, its copy has its first parent's version of that asset instead.
 func (c *Copy) OmitVersions(ctx context.Context, tip oid.ID, versions []File) (oid.ID, error) {
 	copies, err := c.CopyWithoutVersions(ctx, tip, versions)
 	return cmp.Or(copies[tip], tip), err
@@ -31,6 +32,7 @@ func (c *Copy) CopyWithoutVersions(ctx context.Context, tip oid.ID, versions []F
 	for _, version := range versions {
 		isOmitted[version], isAffected[version.Path] = true, true
 	}
+	affectedPaths := slices.Collect(maps.Keys(isAffected))
 	commits, err := c.ListUnpushed(ctx, tip)
 	if err != nil {
 		return nil, err
@@ -45,15 +47,13 @@ func (c *Copy) CopyWithoutVersions(ctx context.Context, tip oid.ID, versions []F
 		for index, parent := range parents {
 			parents[index] = cmp.Or(copies[parent], parent)
 		}
-		var inherited []File
-		for path := range maps.Keys(isAffected) {
-			files, err := c.LookUpVersions(path, id, getFirst(parents))
-			if err != nil {
-				return nil, err
-			}
-			if isOmitted[files[0]] {
-				inherited = append(inherited, files[1])
-			}
+		files, err := c.LookUpFiles(id, affectedPaths)
+		if err != nil {
+			return nil, err
+		}
+		inherited, err := c.listEarlierVersions(ctx, id, getFirst(parents), slices.DeleteFunc(files, func(file File) bool { return !isOmitted[file] }))
+		if err != nil {
+			return nil, err
 		}
 		if len(inherited) == 0 && slices.Equal(parents, original.Parents) {
 			continue
@@ -67,4 +67,25 @@ func (c *Copy) CopyWithoutVersions(ctx context.Context, tip oid.ID, versions []F
 		}
 	}
 	return copies, nil
+}
+
+// listEarlierVersions returns, at the path of each of files, the version that parentCopy has of the asset that commit has there.
+func (c *Copy) listEarlierVersions(ctx context.Context, commit, parentCopy oid.ID, files []File) ([]File, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	filesByKey := map[filekey.Key]File{}
+	for _, file := range files {
+		filesByKey[filekey.FromPath(file.Path)] = file
+	}
+	sources, err := c.mapMovedPaths(ctx, commit, false, func(key filekey.Key) bool { return !filesByKey[key].IsAbsent() })
+	earlier := make([]File, len(files))
+	for index := 0; index < len(files) && err == nil; index++ {
+		filePath := files[index].Path
+		source := cmp.Or(sources[filekey.FromPath(filePath)]...)
+		if earlier[index], err = c.LookUpFile(parentCopy, cmp.Or(source, filePath)); source != "" {
+			earlier[index].Path = filePath
+		}
+	}
+	return earlier, err
 }

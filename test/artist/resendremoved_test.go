@@ -1,0 +1,73 @@
+package artist_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// loseReplacedCommit has alice push mistake.txt to feature, and replacer replace that commit. Both fetch the result.
+// After a restore that lacks all of it, bob pushes the replacement again.
+func loseReplacedCommit(t *testing.T, replacer string) (_ *studio, alice artist, replacement string) {
+	studio := startSingleReplicaStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	alice.RunGit("push", "origin", "main:feature")
+	restore := studio.createBackup()
+	alice.RunGit("switch", "feature")
+	alice.CommitFile("mistake.txt", "text\n")
+	alice.RunGit("push")
+	user := map[string]artist{"alice": alice, "bob": bob}[replacer]
+	user.Run("sh", "-c", "git fetch && git switch feature && git reset --hard origin/main")
+	replacement = user.CommitFile("good.txt", "text\n")
+	user.RunGit("push", "--force")
+	alice.Run("sh", "-c", "git fetch && git reset --hard origin/feature")
+	bob.Run("sh", "-c", "git fetch && git switch feature")
+	restore()
+	bob.runCausal("resend", "--all")
+	require.Equal(t, replacement, studio.getTip("feature"))
+	return studio, alice, replacement
+}
+
+func TestResendOmitsARemovedCommitWhoseReplacementAnotherUserHasResent(t *testing.T) {
+	studio, alice, replacement := loseReplacedCommit(t, "alice")
+
+	alice.runCausal("resend")
+
+	require.Equal(t, replacement, studio.getTip("feature"))
+	alice.expectNothingToResend()
+}
+
+func TestKnownIssueResendRepeatsACommitThatAnotherUserRemovedAndWhoseReplacementIsBack(t *testing.T) {
+	studio, alice, replacement := loseReplacedCommit(t, "bob")
+
+	output := alice.runCausal("resend")
+
+	testcluster.FailIfFixed(t, studio.getTip("feature") == replacement, output)
+	studio.expectPushed("feature", "mistake.txt", "text\n")
+}
+
+func TestResendKeepsLostCommitsAtAServerThatIgnoresQueriesOfRefs(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	restore()
+	studio.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/revisions/missing") {
+			body, _ := io.ReadAll(request.Body)
+			request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"ref":`), []byte(`"new":`))))
+		}
+		replica.ServeHTTP(writer, request)
+	})
+
+	alice.RunExpectingFailure("The server is older than this client", "git", "causal", "resend")
+
+	alice.RunGit("config", "--unset", "http.proxy")
+	alice.runCausal("resend")
+	studio.expectPushed("main", harbor, "harbor v1")
+}
