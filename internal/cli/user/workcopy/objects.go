@@ -2,8 +2,8 @@ package workcopy
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -61,19 +61,13 @@ func (r *objectReader) stream(
 ) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.command == nil {
-		if err := r.start(git); err != nil {
-			return err
-		}
-	}
-	if _, err := fmt.Fprintln(r.requests, id); err != nil {
+	if err := r.sendRequest(git, id); err != nil {
 		return fmt.Errorf("request %s %s: %w", expectedType, id, err)
 	}
 	header, err := r.responses.ReadString('\n')
 	if err != nil {
 		// A failed download ends the process in a partial clone.
-		r.stop()
-		return fmt.Errorf("read %s %s: %w", expectedType, id, err)
+		return fmt.Errorf("read %s %s: %w", expectedType, id, r.stopAfterError(err))
 	}
 	var name, actualType string
 	var size int64
@@ -86,11 +80,38 @@ func (r *objectReader) stream(
 	} else {
 		err = fmt.Errorf("the object is a %s", actualType)
 	}
-	_, discardError := r.responses.Discard(int(content.N) + len("\n"))
-	if err != nil || discardError != nil {
-		return fmt.Errorf("read %s %s: %w", expectedType, id, errors.Join(err, discardError))
+	// A corrupt object ends the process after the header.
+	if _, discardError := r.responses.Discard(int(content.N) + len("\n")); discardError != nil {
+		err = r.stopAfterError(cmp.Or(err, discardError))
+	}
+	if err != nil {
+		return fmt.Errorf("read %s %s: %w", expectedType, id, err)
 	}
 	return nil
+}
+
+// sendRequest starts a process if there is none, or if it has exited since its last reply. The caller holds mutex.
+func (r *objectReader) sendRequest(git gitcli.Runner, id oid.ID) error {
+	if r.command != nil {
+		if _, err := fmt.Fprintln(r.requests, id); err == nil {
+			return nil
+		}
+		r.stop()
+	}
+	if err := r.start(git); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(r.requests, id); err != nil {
+		return r.stopAfterError(err)
+	}
+	return nil
+}
+
+// stopAfterError returns cause, an error of a pipe, with the exit status of the process. The caller holds mutex.
+func (r *objectReader) stopAfterError(cause error) error {
+	command := r.command
+	r.stop()
+	return fmt.Errorf("%w (git cat-file: %s)", cause, command.ProcessState)
 }
 
 func (r *objectReader) close() {
