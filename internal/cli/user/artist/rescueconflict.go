@@ -45,6 +45,13 @@ func (s *Session) rescueInPlace(
 	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
+	picked, err := s.workingCopy.ListCollidingVersions(ctx, selected.hasPath)
+	if err != nil {
+		return err
+	}
+	for path := range picked {
+		selected.add(path)
+	}
 	paths := selected.listPaths()
 	editedPaths, err := s.listEditsInConflicts(ctx)
 	if err != nil {
@@ -63,7 +70,7 @@ func (s *Session) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	rescue, err := s.divideVersions(ctx, plan, inventory)
+	rescue, err := s.divideVersions(ctx, plan, inventory, picked)
 	if err != nil {
 		return err
 	}
@@ -215,8 +222,11 @@ func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) erro
 	return refuseConflicts(mergePlan{undecidedPaths: paths}, MergeOptions{}, command)
 }
 
-// divideVersions keeps the planned version, or that of HEAD where there is none.
-func (s *Session) divideVersions(ctx context.Context, plan mergePlan, inventory workcopy.Inventory) (conflictRescue, error) {
+// divideVersions keeps the planned version, or that of HEAD where there is none. The versions in picked take
+// precedence over those in the index.
+func (s *Session) divideVersions(
+	ctx context.Context, plan mergePlan, inventory workcopy.Inventory, picked map[string]workcopy.File,
+) (conflictRescue, error) {
 	var rescue conflictRescue
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
 	if err != nil {
@@ -229,7 +239,9 @@ func (s *Session) divideVersions(ctx context.Context, plan mergePlan, inventory 
 		if local.HasStagedOnlyEdit() {
 			rescue.staged = append(rescue.staged, local.Staged)
 		}
-		if conflict, isUnmerged := unmerged[path]; isUnmerged {
+		if file, isPicked := picked[path]; isPicked {
+			saved = file
+		} else if conflict, isUnmerged := unmerged[path]; isUnmerged {
 			saved = conflict.Theirs
 		}
 		planned, err := s.workingCopy.LookUpInTree(plan.Tree, path)

@@ -23,6 +23,51 @@ func (c *Copy) findRenames(ctx context.Context, base, tip oid.ID) (map[string]st
 	return destinations, err
 }
 
+// ListCollidingVersions returns, by path, the versions that a stopped rebase or cherry-pick has for the add/add conflicts
+// that isSelected accepts, and for the files that HEAD has renamed to those paths. If one side has renamed a file to
+// such a path, Git stores the merge of that file in the side's stage, and the index may lack the picked version.
+func (c *Copy) ListCollidingVersions(ctx context.Context, isSelected func(path string) bool) (map[string]File, error) {
+	picked := c.GetIncomingCommit()
+	if picked.IsZero() || !c.GetMergeHead().IsZero() {
+		return nil, nil
+	}
+	unmerged, unmergedError := c.ListUnmerged(ctx)
+	differences, err := c.DiffWithParent(ctx, picked)
+	if err := cmp.Or(unmergedError, err); err != nil {
+		return nil, err
+	}
+	versions, isInOursStage := map[string]File{}, map[oid.ID]bool{}
+	var sources []File
+	for _, difference := range differences {
+		file := difference.New
+		committed, err := c.LookUpFile(c.Head, file.Path)
+		if err != nil {
+			return nil, err
+		}
+		switch conflict, isUnmerged := unmerged[file.Path]; {
+		case file.IsAbsent():
+		case isUnmerged && difference.Old.IsAbsent() && !committed.IsAbsent() && isSelected(file.Path):
+			versions[file.Path], isInOursStage[conflict.Ours.ID] = file, true
+		case !isUnmerged && !difference.Old.IsAbsent() && committed.IsAbsent():
+			sources = append(sources, file)
+		}
+	}
+	if len(versions) == 0 || len(sources) == 0 {
+		return versions, nil
+	}
+	commit, err := c.ReadCommit(picked)
+	if err != nil {
+		return nil, err
+	}
+	destinations, err := c.findRenames(ctx, commit.Parents[0], c.Head)
+	for _, source := range sources {
+		if _, isColliding := versions[destinations[source.Path]]; isColliding || isInOursStage[source.ID] {
+			versions[source.Path] = source
+		}
+	}
+	return versions, err
+}
+
 // ListLostEdits returns the edited version of each of renamedPaths, whose edit Git has applied
 // to another path of merge, if replacements may undo that.
 func (c *Copy) ListLostEdits(ctx context.Context, merge Merge, renamedPaths []string, replacements []File) ([]File, error) {
