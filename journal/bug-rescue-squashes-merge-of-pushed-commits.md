@@ -14,4 +14,10 @@ The next forced push removed the branch's pushed edits of all rescued files. The
 
 **Still open.** The seed fails with the fix too. Its lost edit is in the conflicting file itself, whose two versions the merge planner cannot order.
 The file had been made mergeable and lockable again. `submit` names it in the warning beside the forced push, and advises a merge first.
-Nine short scripts with that attribute change did not reproduce it.
+The script `open/forced-push-after-a-rescue-of-an-edit-from-before-locks` shows it in seven steps, without a merge: the edit was pushed while the file needed no lock,
+and another branch has edited the file since it needs one.
+
+The pushed version is not on the chain, so on the new base it can land only by overwriting that other edit. The rescue branch has it, and `restore --overwrite` puts it back.
+
+**Failed attempt.** The rescue could end with a merge of the pushed commits that keeps their version, so that no push drops it. With that merge made by hand,
+the server refuses `submit` and the forced push as `behind`, and advises `rescue` again. The advice would loop.
