@@ -29,3 +29,34 @@ func TestSyncAsksBeforeReplacingAnOffChainEditThatAnUnpushedMergeKept(t *testing
 		})
 	}
 }
+
+// takeOverRebasedEdit leaves bob with a carry of town on top of a rebased copy of his off-chain edit.
+func takeOverRebasedEdit(s *studio, cureIndex int) artist {
+	_, bob := divergeBeforeLocks(s)
+	bob.RunGit("fetch")
+	bob.Run("sh", "-c", "git rebase origin/main && git causal merge")
+	bob.Run("sh", "-c", listCures(bob.expectRefusal(exitBehind, "lock", "--sync", town))[cureIndex])
+	return bob
+}
+
+func TestSubmitRefusesToPublishACarryOverAnEditWhoseRestoreIsUncommitted(t *testing.T) {
+	s := newStudio(t)
+	bob := takeOverRebasedEdit(s, 0)
+
+	refusal := bob.expectRefusal(exitLocalEdits, "submit", "--overwrite")
+
+	s.expectPushed("props", town, formatScene("bob", "8"))
+	bob.runCure(refusal)
+	bob.expectChanges()
+	s.expectPushed("props", town, formatScene("bob", "8"))
+	s.expectLocks()
+}
+
+func TestSubmitPublishesACarryOverADiscardedRebasedEdit(t *testing.T) {
+	s := newStudio(t)
+	bob := takeOverRebasedEdit(s, 1)
+
+	bob.runCausal("submit", "--overwrite")
+
+	s.expectPushed("props", town, formatScene("1", "8"))
+}

@@ -270,6 +270,9 @@ func (s *Session) pushSubmission(
 	if err := s.refuseRecommittedCarries(ctx, submitted.local, options); err != nil {
 		return oid.Zero, err
 	}
+	if err := s.refuseUncommittedReplacements(ctx, submitted.local, options); err != nil {
+		return oid.Zero, err
+	}
 	// The push repeats an upload that another replica may accept.
 	if err := s.uploadObjects(ctx, submitted.commit); err != nil && !isOffline(err) {
 		return oid.Zero, err

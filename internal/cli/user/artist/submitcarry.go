@@ -124,6 +124,29 @@ func (u submission) refuseInseparableCarry() error {
 		"Publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
 }
 
+// refuseUncommittedReplacements refuses to publish a carry that replaces the user's own edit, if the version
+// that follows the carry, such as a restore of that edit, is uncommitted.
+func (s *Session) refuseUncommittedReplacements(ctx context.Context, local localCarries, options SubmitOptions) error {
+	selected := localFiles{}
+	for key, file := range local.Files {
+		if local.ReplacesEdit[key] && local.changes[key].change == ChangeUncommitted {
+			selected.add(file.Path)
+		}
+	}
+	if len(selected) == 0 || options.Land {
+		return nil
+	}
+	paths := selected.listPaths()
+	if err := s.addMoveHalves(ctx, selected); err != nil {
+		return err
+	}
+	options.Message, options.Paths = "Describe the change", mapSlice(selected.listPaths(), s.workingCopy.GetRelativePath)
+	return refuse(CodeLocalEdits,
+		"Nothing was pushed, because your change to "+describePaths(paths)+" is not committed.",
+		"Without it, the version taken from another branch would replace your earlier edit.",
+		"Commit and submit it:  "+options.formatCommitCommand())
+}
+
 func (u submission) listPublishedFiles() []carry.File {
 	return u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
 }

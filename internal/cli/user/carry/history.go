@@ -23,6 +23,8 @@ type History struct {
 	Files map[filekey.Key]File
 	// IsEdited has the keys of Files that the user's own commits change.
 	IsEdited map[filekey.Key]bool
+	// ReplacesEdit has the keys of IsEdited whose last change is the carry.
+	ReplacesEdit map[filekey.Key]bool
 	// Parent is the parent of the oldest commit that is a carry.
 	Parent oid.ID
 
@@ -77,7 +79,7 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 	history := &History{
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
 		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
-		amendedRevisions: map[filekey.Key]string{},
+		amendedRevisions: map[filekey.Key]string{}, ReplacesEdit: map[filekey.Key]bool{},
 	}
 	for _, id := range history.commits {
 		if err := history.addCarry(id); err != nil {
@@ -85,11 +87,14 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 		}
 	}
 	for key, file := range history.Files {
-		isEdited, err := history.hasEdit(file)
+		editIndex, err := history.findLastEdit(file)
 		if err != nil {
 			return nil, err
 		}
-		history.IsEdited[key] = isEdited
+		history.IsEdited[key] = editIndex >= 0
+		history.ReplacesEdit[key] = editIndex >= 0 && slices.ContainsFunc(commits[editIndex+1:], func(id oid.ID) bool {
+			return slices.ContainsFunc(history.filesByCommit[id], func(carried File) bool { return carried.File == file.File })
+		})
 	}
 	return history, nil
 }
@@ -194,27 +199,27 @@ func (h *History) addCarry(id oid.ID) error {
 	return nil
 }
 
-// hasEdit reports whether a commit gives file a version that it neither carries nor has from a parent.
+// findLastEdit returns the index of the last commit that gives file a version that it neither carries nor has from a parent, or -1.
 // A requested file was carried at its head, so a merge that replaces it with the other side's version edits it too.
-func (h *History) hasEdit(file File) (bool, error) {
-	for _, id := range h.commits {
+func (h *History) findLastEdit(file File) (int, error) {
+	for index, id := range slices.Backward(h.commits) {
 		commit, err := h.store.workingCopy.ReadCommit(id)
 		if err != nil {
-			return false, err
+			return -1, err
 		}
 		versions, err := h.store.workingCopy.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
 		if err != nil {
-			return false, err
+			return -1, err
 		}
 		_, isCarry := h.filesByCommit[id]
 		isChanged := len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0])
 		isOverwritten := file.IsRequested && len(commit.Parents) > 1 &&
 			versions[1].ID == file.ID && versions[0].ID != file.ID
 		if isOverwritten || (isChanged && (!isCarry || versions[0] != file.File)) {
-			return true, nil
+			return index, nil
 		}
 	}
-	return false, nil
+	return -1, nil
 }
 
 // ListFiles returns the carried files that isSelected accepts, in key order.
