@@ -121,7 +121,7 @@ func (p *mergePlanner) hasTakenSidecar(tip oid.ID, sidecar *mergedFile, versions
 }
 
 // isMergingCarry reports whether the commit of at, which changes sidecar, carries the link of one of versions without
-// an edit. A carry leaves a sidecar unchanged if it cannot merge it.
+// an edit. A carry keeps the content of a sidecar if it cannot merge it, also in a move, so a new path proves no merge.
 func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions []snapshot) (bool, error) {
 	commit, err := p.History.ReadCommit(at.commit)
 	if err != nil || len(commit.Parents) != 1 {
@@ -130,6 +130,9 @@ func (p *mergePlanner) isMergingCarry(at snapshot, sidecar *mergedFile, versions
 	index := slices.IndexFunc(versions, func(version snapshot) bool { return slices.Contains(commit.CarriedRevisions, version.commit) })
 	if index < 0 {
 		return false, nil
+	}
+	if previous, err := p.readSnapshot(commit.Parents[0], sidecar.key); err != nil || previous.isAbsent() {
+		return false, err
 	}
 	owners, err := p.readSnapshots([]oid.ID{at.commit, versions[index].commit}, p.findOwner(sidecar).key)
 	return err == nil && owners[0].hasSameContent(owners[1]), err

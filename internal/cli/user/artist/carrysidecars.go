@@ -21,8 +21,8 @@ type sidecarMerge struct {
 	owners map[filekey.Key]carry.File
 	// sources maps the destination of a carried move to the path that the carry's parent has the asset at.
 	sources map[filekey.Key]string
-	// isDestination has the destinations of all carried moves.
-	isDestination map[filekey.Key]bool
+	// isMovePath has the sources and destinations of all carried moves.
+	isMovePath map[filekey.Key]bool
 	// baseRevisions has the BaseRevision of each sidecar in the plan.
 	baseRevisions map[filekey.Key]oid.ID
 	// parentVersions caches, by merge base and path, the versions that the carry's parent has had since that base.
@@ -33,7 +33,7 @@ func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMe
 	merge := sidecarMerge{
 		workingCopy: s.workingCopy, plan: plan, mergeBases: map[oid.ID]oid.ID{},
 		owners: map[filekey.Key]carry.File{}, sources: map[filekey.Key]string{}, baseRevisions: map[filekey.Key]oid.ID{},
-		isDestination: map[filekey.Key]bool{}, parentVersions: map[oid.ID]map[string][]workcopy.CommittedVersion{},
+		isMovePath: map[filekey.Key]bool{}, parentVersions: map[oid.ID]map[string][]workcopy.CommittedVersion{},
 	}
 	for _, sidecar := range plan.MergeableFiles {
 		merge.baseRevisions[filekey.FromPath(sidecar.Link.Path)] = plan.revisions[sidecar.BaseRevision]
@@ -43,7 +43,7 @@ func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMe
 	}
 	for _, file := range plan.Files {
 		for _, destination := range file.Link.MovedTo {
-			merge.isDestination[filekey.FromPath(destination)] = true
+			merge.isMovePath[filekey.FromPath(file.Link.Path)], merge.isMovePath[filekey.FromPath(destination)] = true, true
 		}
 		if file.Link.MovedToCount == 1 && !merge.owners[filekey.FromPath(file.Link.Path)].PreviousID.IsZero() {
 			merge.sources[filekey.FromPath(file.Link.MovedTo[0])] = file.Link.Path
@@ -78,9 +78,9 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		return false, err
 	}
 	// The sidecar of another asset, which had this path before, has nothing to merge. A GUID that one side has changed is merged.
-	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
-	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" {
-		if baseGUID := m.workingCopy.ReadGUID(ctx, linked); baseGUID != theirGUID && (baseGUID != ourGUID || m.isDestination[ownerKey]) {
+	if m.isMovePath[ownerKey] && m.sources[ownerKey] == "" {
+		ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
+		if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID {
 			return true, nil
 		}
 	}
@@ -106,15 +106,18 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		return isMerged, err
 	}
 	// An earlier carry or squash gave the parent a version of the other branch, which the merge base does not show.
-	// If the parent has had the linked version, its return to an older one is a revert.
-	if isShared && linked.ID != ancestor.ID {
-		mergeBase = m.baseRevisions[filekey.FromPath(ourPath)]
+	versions, err := m.workingCopy.ListVersions(ctx, revision, mergeBase, ourPath)
+	for _, version := range slices.Backward(versions) {
+		if version.ID == ours.ID {
+			file.File = theirs
+			return true, err
+		}
+		// If the parent has had the linked version, its return to an older one is a revert.
+		if isShared && linked.ID != ancestor.ID && version.ID == linked.ID {
+			break
+		}
 	}
-	isSuperseded, err := m.workingCopy.HadContent(ctx, mergeBase, revision, ourPath, ours.ID)
-	if isSuperseded {
-		file.File = theirs
-	}
-	return isSuperseded, err
+	return false, err
 }
 
 // dropsRevert reports whether the parent and revision have both had a version of a sidecar that is newer than

@@ -23,7 +23,11 @@ func (c *Copy) ListVersionsByPath(ctx context.Context, tip, base oid.ID) (map[st
 }
 
 // ListVersions returns, oldest first, the versions at paths in the commits that change one of them, and that tip has and base lacks.
+// It returns none if base is zero.
 func (c *Copy) ListVersions(ctx context.Context, tip, base oid.ID, paths ...string) (versions []CommittedVersion, _ error) {
+	if base.IsZero() {
+		return nil, nil
+	}
 	paths = slices.Compact(paths)
 	arguments := []string{"--full-history", tip.String(), "^" + base.String(), "--"}
 	for _, path := range paths {
