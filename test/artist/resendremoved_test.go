@@ -71,3 +71,35 @@ func TestResendKeepsLostCommitsAtAServerThatIgnoresQueriesOfRefs(t *testing.T) {
 	alice.runCausal("resend")
 	studio.expectPushed("main", harbor, "harbor v1")
 }
+
+func TestResendCopiesNoCommitThatTheServerHasRebuilt(t *testing.T) {
+	t.Parallel()
+	for name, hasMissingCommit := range map[string]bool{"on the local branch": false, "in the push": true} {
+		t.Run(name, func(t *testing.T) {
+			studio, restore := startRestorableStudio(t)
+			alice, bob, carol := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a"), studio.joinWithClone("carol", "a")
+			submitText := func(user artist, path string) {
+				user.RunGit("pull")
+				user.CommitFile(path, "new\n")
+				user.runCausal("submit")
+			}
+			submitText(alice, notes)
+			if hasMissingCommit {
+				submitText(carol, "carol.txt")
+			}
+			submitText(bob, "bob.txt")
+			restore()
+			submitText(studio.join("admin", "a"), "admin.txt")
+			alice.runCausal("resend")
+			alice.RunGit("revert", "--no-edit", "HEAD")
+			alice.runCausal("submit")
+
+			bob.runCausal("resend")
+			bob.CommitFile("later.txt", "later\n")
+			bob.runCausal("submit")
+
+			studio.expectPushed("main", notes, seededNotes)
+			studio.expectPushed("main", "bob.txt", "new\n")
+		})
+	}
+}

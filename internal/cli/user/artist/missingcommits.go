@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -136,4 +137,33 @@ func (c *refCheck) visitMissingAncestors(branch string, tip oid.ID, isVisited ma
 		}
 	}
 	return commits
+}
+
+// listRebuiltCommits returns the value of work.rebuilt, given the branch's tip. Another copy of one would undo a later revert.
+func (s *Session) listRebuiltCommits(ctx context.Context, work missingWork, tip oid.ID) ([]workcopy.CommitSummary, error) {
+	unpushed, err := s.workingCopy.ListUnpushed(ctx, work.Commit, "--no-merges")
+	isStored := map[oid.ID]bool{}
+	for _, commit := range unpushed {
+		isStored[commit] = true
+	}
+	for _, commit := range work.commits {
+		delete(isStored, commit.ID)
+	}
+	if err != nil || len(isStored) == 0 {
+		return nil, err
+	}
+	originals, originalsError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{work.Commit}, []oid.ID{tip}, -1)
+	laterCommits, laterError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{work.Commit}, -1)
+	if err := cmp.Or(originalsError, laterError); err != nil {
+		return nil, err
+	}
+	// The query alone would also select a commit that a forced update had removed before the lost push added it again.
+	hasCopy := map[string]bool{}
+	for _, commit := range laterCommits {
+		hasCopy[commit.CopyKey] = true
+	}
+	originals = slices.DeleteFunc(originals, func(commit workcopy.CommitSummary) bool { return !isStored[commit.ID] || !hasCopy[commit.CopyKey] })
+	buildQuery := func(commit workcopy.CommitSummary) api.BranchRevision { return buildTipQuery(work.Branch, commit.ID) }
+	isMissing, err := findMissingRevisions(ctx, s.server, mapSlice(originals, buildQuery))
+	return slices.DeleteFunc(originals, func(commit workcopy.CommitSummary) bool { return isMissing[buildQuery(commit)] }), err
 }

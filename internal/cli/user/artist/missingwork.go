@@ -36,6 +36,8 @@ type missingWork struct {
 	isOwn         func(workcopy.CommitSummary) bool
 	// branchCommits are the branch's commits that Commit lacks, and that are no copy of one of commits.
 	branchCommits []workcopy.CommitSummary
+	// rebuilt are the ancestors of Commit that the server has rebuilt on Branch, so that no remote-tracking ref has them.
+	rebuilt []workcopy.CommitSummary
 	// absentDrafts are the older versions in the commits to send whose blobs the clone lacks.
 	absentDrafts []workcopy.File
 }

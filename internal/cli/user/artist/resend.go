@@ -146,12 +146,12 @@ func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 }
 
 func (r *resender) resendWork(ctx context.Context, work missingWork) error {
-	result, branch, tip, err := r.sendWork(ctx, work, nil)
+	result, branch, tip, err := r.sendWork(ctx, &work, nil)
 	if retracts := r.listRetractsIn(work.commits); len(retracts) > 0 && api.GetCode(err) != "" && !isOffline(err) {
 		// The edit that replaced a retracted one may be back already, and then only the rest can be sent.
 		var versions []workcopy.File
 		if versions, err = r.listRetractedVersions(ctx, retracts); err == nil {
-			result, branch, tip, err = r.sendWork(ctx, work, versions)
+			result, branch, tip, err = r.sendWork(ctx, &work, versions)
 		}
 	}
 	if err != nil {
@@ -170,10 +170,11 @@ func (r *resender) resendWork(ctx context.Context, work missingWork) error {
 	return err
 }
 
-// sendWork pushes work without retractedVersions, and returns its branch with the new tip.
+// sendWork pushes kept without retractedVersions, and returns its branch with the new tip. It sets kept.rebuilt.
 func (r *resender) sendWork(
-	ctx context.Context, work missingWork, retractedVersions []workcopy.File,
+	ctx context.Context, kept *missingWork, retractedVersions []workcopy.File,
 ) (result ResentBranch, branch api.Branch, tip oid.ID, err error) {
+	work := *kept
 	result.Branch = work.Branch
 	branch, _, err = r.server.GetBranch(ctx, work.Branch)
 	if isUnpushedBranch(branch, err) {
@@ -186,7 +187,10 @@ func (r *resender) sendWork(
 	if err == nil {
 		err = r.fetchSourceBranches(ctx, work)
 	}
-	if err == nil && tip.IsZero() {
+	if err == nil && !tip.IsZero() {
+		work.rebuilt, err = r.listRebuiltCommits(ctx, work, tip)
+		kept.rebuilt = work.rebuilt
+	} else if err == nil {
 		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
 	}
 	if err != nil {
@@ -415,7 +419,7 @@ func (s *Session) findLocalCopies(
 		return nil, err
 	}
 	originals := map[string][]oid.ID{}
-	for _, commit := range work.commits {
+	for _, commit := range slices.Concat(work.commits, work.rebuilt) {
 		originals[commit.CopyKey] = append(originals[commit.CopyKey], commit.ID)
 	}
 	isCopy := map[oid.ID]bool{}

@@ -18,7 +18,9 @@ func (r *resender) pushMissingCommits(
 	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork,
 	sent, omitted []workcopy.CommitSummary, retractedVersions []workcopy.File,
 ) (oid.ID, error) {
-	isOmitted := findUnsentCommits(work.commits, sent)
+	isOmitted := findUnsentCommits(slices.Concat(work.commits, work.rebuilt), sent)
+	// The server recognizes only the originals of the commits that it has rebuilt.
+	sendsOriginals := len(isOmitted) == 0 || len(isOmitted) == len(work.rebuilt) && len(work.absentDrafts) == 0
 	commit := work.Commit
 	if len(work.absentDrafts) > 0 {
 		copies, err := r.workingCopy.CopyWithoutVersions(ctx, commit, work.absentDrafts)
@@ -34,7 +36,7 @@ func (r *resender) pushMissingCommits(
 	}
 	// The original commits are preferred. The server records which ones it
 	// rebuilds, so the later replay of a provisional push adds nothing.
-	if len(isOmitted) == 0 {
+	if sendsOriginals {
 		revision, err := r.pushAvailableVersions(ctx, branch, work, commit, retractedVersions)
 		if api.GetCode(err) != api.CodeRefMoved {
 			return revision, err
@@ -79,7 +81,7 @@ func (r *resender) pushIndependentPrefix(
 	if len(r.listRetractsIn(work.commits)) > 0 {
 		return nil
 	}
-	isUnsent, isMissing := findUnsentCommits(work.commits, sent), findUnsentCommits(omitted, nil)
+	isUnsent, isMissing := findUnsentCommits(slices.Concat(work.commits, work.rebuilt), sent), findUnsentCommits(omitted, nil)
 	var prefixTips []oid.ID
 	lastSentIndex := -1
 	for index, commit := range slices.Backward(work.commits) {
