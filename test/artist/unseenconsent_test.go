@@ -51,3 +51,24 @@ func TestSaveOutsideTheConeStaysUnseenAfterItsFileMoves(t *testing.T) {
 		})
 	}
 }
+
+func TestUpdateKeepsTheChangesOfOwnFilesOutsideTheCone(t *testing.T) {
+	const moved, destination, edited = "Props/Moved.umap", "Maps/Moved.umap", "Props/Edited.umap"
+	s := newStudio(t)
+	bob := s.joinWithCloneOptions("bob", "--dir", "Maps")
+	bob.WriteFile(moved, "moved v1")
+	bob.WriteFile(edited, "edited v1")
+	bob.runCausal("submit", "-m", "Add props")
+	s.join("alice", "a").edit(harbor, "harbor v1")
+	bob.runCausal("lock", moved, edited)
+	bob.Run("mv", moved, destination)
+	bob.WriteFile(edited, "edited v2")
+
+	require.NotContains(t, bob.runCausal("lock", "--sync", harbor), "error")
+	bob.runCausal("submit", "-m", "Change the props")
+
+	s.expectPushed("main", edited, "edited v2")
+	s.expectPushed("main", destination, "moved v1")
+	s.expectPushed("main", crate, "crate v0")
+	require.NoFileExists(t, s.join("carol", "a").GetPath(moved))
+}

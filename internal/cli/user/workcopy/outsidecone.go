@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
 )
 
 // recordSavesOutsideCone notes the saves over omitted versions while they are on disk. A pull, a stash or a wider cone removes that evidence.
@@ -49,6 +52,37 @@ func (c *Copy) recordSavesOutsideCone(ctx context.Context) error {
 		maps.Copy(versions, omitted)
 		return err
 	})
+}
+
+// keepEntriesOutsideCone makes each checked-out file outside the cone, except those in updated, look edited in the temporary
+// tree of git. Git would otherwise set its bit skip-worktree, which hides a delete and drops the file's status.
+func (c *Copy) keepEntriesOutsideCone(ctx context.Context, git gitcli.Runner, updated fileSnapshot) (keptCount int, _ error) {
+	if !c.IsSparse() {
+		return 0, nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
+		_, isUpdated := updated[file.Path]
+		return file.HasFileStatus() && !isUpdated && !cone.HasFile(file.Path)
+	})
+	if err != nil || len(indexed) == 0 {
+		return 0, err
+	}
+	// A file at the path of an omitted entry would clear that bit.
+	files, err := listCheckedOutFiles(ctx, git)
+	for index := 0; index < len(files) && err == nil; index++ {
+		if _, isKept := indexed[files[index].Path]; isKept {
+			keptCount++
+			err = os.MkdirAll(filepath.Join(git.Directory, filepath.FromSlash(files[index].Path)), 0o777)
+		}
+	}
+	return keptCount, err
 }
 
 // checkOutOmittedAttributes writes the attributes files that apply to paths and that the sparse checkout

@@ -90,7 +90,15 @@ func (c *Copy) planUpdate(ctx context.Context, tree oid.ID, discarded Inventory)
 			return nil, err
 		}
 		files = slices.DeleteFunc(files, func(file File) bool { _, isUpdated := write.snapshot[file.Path]; return !isUpdated })
-		return files, c.runReadTree(ctx, git, "-m", cmp.Or(source, object.EmptyTreeID).String(), tree.String())
+		arguments = []string{"-m", cmp.Or(source, object.EmptyTreeID).String(), tree.String()}
+		keptCount, err := c.keepEntriesOutsideCone(ctx, git, write.snapshot)
+		if err != nil {
+			return nil, err
+		}
+		if keptCount > 0 {
+			arguments = slices.Insert(arguments, 0, "--quiet") // Git would report each of them as an error.
+		}
+		return files, c.runReadTree(ctx, git, arguments...)
 	}
 	return write, err
 }
