@@ -248,6 +248,18 @@ func TestSyncAsksBeforeReplacingAnEditFromAMergeableInterval(t *testing.T) {
 	}
 }
 
+func TestEditAfterASoftResetOfItsCarryIsSubmitted(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor, docks)
+	s.bob.RunGit("reset", "--soft", "HEAD~")
+	s.bob.WriteFile(docks, "docks v2")
+
+	s.bob.runCausal("submit", "-m", "Edit the docks")
+
+	s.expectPushed("main", docks, "docks v2")
+	s.expectPushed("main", harbor, "harbor v0")
+}
+
 func TestUnlockDropsACarryThatWasReset(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []string{"--soft", "--mixed"} {

@@ -3,10 +3,12 @@ package artist
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted
@@ -48,6 +50,40 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// undoSoftResetOfCarry makes this branch's carry a commit again, if the index still has all of it and one of its files was edited since.
+// A commit of that edit would otherwise lack the version that it is based on.
+func (s *Session) undoSoftResetOfCarry(ctx context.Context) error {
+	private := s.workingCopy.ReadPrivateBranch()
+	if private.Parent != s.workingCopy.Head || private.LocalBranch != s.workingCopy.Branch {
+		return nil
+	}
+	history, err := s.readLastCarry(ctx)
+	if history == nil {
+		return err
+	}
+	files := history.ListFiles(func(filekey.Key) bool { return true })
+	paths := mapSlice(files, getCarriedPath)
+	isCarried := workcopy.MatchFiles(paths)
+	indexed, err := s.workingCopy.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return isCarried(file.Path) })
+	if err != nil || slices.ContainsFunc(files, func(file carry.File) bool { return indexed[file.Path].ID != file.ID }) {
+		return err
+	}
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, paths, false)
+	if err != nil {
+		return err
+	}
+	for index, file := range files {
+		if content := working[index].ID; content != file.ID && content != file.PreviousID {
+			if err := s.workingCopy.MoveHead(ctx, private.Tip); err != nil {
+				return err
+			}
+			s.base, err = s.workingCopy.FindBaseRevision(ctx)
+			return err
+		}
+	}
+	return nil
 }
 
 func getCarriedPath(file carry.File) string { return file.Path }

@@ -26,6 +26,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 		}
 		return nil
 	}
+	if err := s.undoSoftResetOfCarry(ctx); err != nil {
+		return err
+	}
 	selectors, err := s.parseSelectors(options.Paths)
 	if err == nil {
 		err = s.refuseUnmatched(ctx, options.Paths, selectors)

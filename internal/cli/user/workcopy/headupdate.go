@@ -82,3 +82,13 @@ func (u *headUpdate) close() {
 	_ = u.requests.Close()
 	_ = u.command.Wait()
 }
+
+// MoveHead moves the current branch to target, and changes neither the index nor a file.
+func (c *Copy) MoveHead(ctx context.Context, target oid.ID) error {
+	update, err := c.prepareHeadUpdate(ctx, target)
+	if err != nil {
+		return err
+	}
+	defer update.close()
+	return update.commit(ctx)
+}
