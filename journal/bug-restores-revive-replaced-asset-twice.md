@@ -1,4 +1,4 @@
-# Two restores with `--overwrite` bring a replaced asset back at two paths (open)
+# Two restores with `--overwrite` bring a replaced asset back at two paths
 
 **Found by** the model test, seed 4101092.
 
@@ -8,7 +8,10 @@ the advised `restore --overwrite`. Carol's version went to b's new path, and ali
 **Cause.** Carol's version was rescued from a conflict of `git stash pop`, and such a rescue does not record the version's base. `stepBack` then takes it
 for the last asset that left the path, which is b. Alice's restore knew its base, and stayed at a's path. Carol's was still uncommitted, so the check for a second copy could not see it.
 
-**Attempt.** Two reductions of the model script by hand passed; the test below has only carol's part. No fix was built. One would record the conflict's
-base blob in the rescue commit, and start the trace at the link with that content. Until then, `restore` names the file that it would replace, and `--to` chooses another.
+**Fix.** The rescue commit has a `Causal-Conflict-Base` trailer for each incoming version, with the blob of the conflict's base. If the chain has that content, and no later
+link moves that asset away, the restore stays at the version's own path. The base still counts as unknown for the other checks, because a side of a conflict can be another asset.
+A rescue by an older client has no trailer, so its restore still names the newcomer and asks.
 
-**Test.** `TestKnownIssueRestoreOfAStashConflictFollowsTheAssetThatReplacedIt`.
+**Rejected.** Reading the base from `refs/stash`: users drop the stash after a rescue, and a rebase has none. Two earlier reductions of the model script by hand passed.
+
+**Test.** `TestRestoreOfAStashConflictKeepsTheAssetThatReplacedIt`, which has only carol's part.

@@ -327,5 +327,5 @@ These failed on bd8f6af, with 120 steps.
 | 4101074 | [Fixed](bug-merge-bases-hide-kept-file.md) |
 | 4101082 | [Fixed](bug-merge-advice-deleted-conflict.md) |
 | 4101087 | [Fixed](bug-abort-keeps-relocated-files.md) |
-| 4101092 | [Open](bug-restores-revive-replaced-asset-twice.md) |
+| 4101092 | [Fixed](bug-restores-revive-replaced-asset-twice.md) |
 | 4101095 | A false report of `undo-lost`. Both sides had the revert. The simulated user then put the line back on one side, by resolving a conflict of `git rebase` with both versions, and the merge keeps that. The oracle is unchanged |

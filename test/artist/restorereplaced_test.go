@@ -3,10 +3,10 @@ package artist_test
 import (
 	"testing"
 
-	"causal.example/causal/internal/testing/testcluster"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownIssueRestoreOfAStashConflictFollowsTheAssetThatReplacedIt(t *testing.T) {
+func TestRestoreOfAStashConflictKeepsTheAssetThatReplacedIt(t *testing.T) {
 	const movedPath = "Maps/Moved.umap"
 	s := startSingleReplicaStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
@@ -23,9 +23,10 @@ func TestKnownIssueRestoreOfAStashConflictFollowsTheAssetThatReplacedIt(t *testi
 	bob.RunGit("pull")
 	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
 	cures := listCures(bob.runCausal("rescue", harbor))
+	bob.RunGit("stash", "drop")
 
-	// Without --overwrite, it refuses and names the file that it would replace.
-	bob.Run("sh", "-c", cures[len(cures)-1]+" --overwrite")
+	bob.Run("sh", "-c", cures[len(cures)-1])
 
-	testcluster.FailIfFixed(t, bob.ReadFile(movedPath) == docksContent, "the restore keeps the docks")
+	require.Equal(t, docksContent, bob.ReadFile(movedPath))
+	require.Equal(t, "harbor by bob", bob.ReadFile(harbor))
 }

@@ -251,7 +251,9 @@ func (g versionGraph) findRelatedContents(trace assetTrace) map[string]bool {
 	for content := range trace.isAncestor {
 		pending = append(pending, formatID(content))
 	}
-	if _, isRecorded := g.neighbors[formatID(trace.version.ID)]; trace.hasUnknownBase && !isRecorded {
+	if trace.removedBase != "" {
+		pending = append(pending, trace.removedBase)
+	} else if _, isRecorded := g.neighbors[formatID(trace.version.ID)]; trace.hasUnknownBase && !isRecorded {
 		for _, link := range g.links[filekey.FromPath(trace.version.Path)] {
 			pending = append(pending, link.Content)
 		}

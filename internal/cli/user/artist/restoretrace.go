@@ -30,6 +30,9 @@ type assetTrace struct {
 	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict or an ambiguous
 	// move, or took another asset's path.
 	hasUnknownBase bool
+	// removedBase is the content that a version from a conflict is based on, if its asset was then deleted or replaced,
+	// and another asset has left that path. Otherwise it is "".
+	removedBase string
 	// hasNamesakeSource reports that the move to the path of version kept the file name, which may be its only evidence.
 	hasNamesakeSource bool
 	// isAncestor has the contents from version back to the origin.
@@ -316,17 +319,7 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 		trace.hasUnknownBase = trace.hasUnknownBase || destination != ""
 		return true, err
 	}
-	// The conflict may have been with a move.
-	origin, originChange, err := t.followCommits(ctx, trace.originCommit, trace.originPath)
-	if err == nil && originChange.IsZero() {
-		// Git may have followed a renamed directory to a path that no commit has.
-		source, err = t.session.workingCopy.FindEarlierPath(ctx, lastChange, filePath)
-		if source != "" {
-			origin, _, err = t.followCommits(ctx, trace.originCommit, source)
-		}
-	}
-	trace.originPath, trace.hasUnknownBase = origin.Path, true
-	return true, err
+	return true, t.findConflictOrigin(ctx, trace, lastChange, filePath)
 }
 
 // resolveAmbiguousOrigin moves the origin to the earlier live link of filePath that has the content of commit, as
