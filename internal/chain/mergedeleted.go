@@ -174,7 +174,7 @@ func (e *evaluation) findDeleteOfMovedAsset(step *step, scope Scope, key filekey
 	isAbsentInParents := func(source MoveMember) bool {
 		versions, err := e.readSnapshots(step.parents, source.Key)
 		if err == nil && deleteBeforeReuse == nil {
-			deleteBeforeReuse, err = e.findDeleteBeforeReuse(step, scope, source.LinkID)
+			deleteBeforeReuse, err = e.findDeleteBeforeReuse(step, scope, source.LinkID, parent.commit)
 		}
 		readError = cmp.Or(readError, err)
 		return !slices.ContainsFunc(versions, func(at snapshot) bool { return !at.isAbsent() })
@@ -191,24 +191,30 @@ func (e *evaluation) findDeleteOfMovedAsset(step *step, scope Scope, key filekey
 	return new(deletedChain.record.Head), nil
 }
 
-// findDeleteBeforeReuse is isDeletedByParent for a delete that is not the head, because another asset has taken its
-// path since. It returns that delete, or nil.
-func (e *evaluation) findDeleteBeforeReuse(step *step, scope Scope, source LinkID) (*Link, error) {
+// findDeleteBeforeReuse is isDeletedByParent for a path that another asset has taken since, after a delete or by a move
+// over the old asset. It returns that delete or move, or nil. It ignores mover, the parent of step that is from scope.
+func (e *evaluation) findDeleteBeforeReuse(step *step, scope Scope, source LinkID, mover oid.ID) (*Link, error) {
 	chain, err := e.getChain(step.scope, source.Key)
 	if err != nil {
 		return nil, err
 	}
 	e.readSet.add(chain.file)
 	head := chain.record.Head
-	if head.Index < head.BaseIndex+2 {
+	lastRemovalIndex := head.Index - 1
+	if head.Move.IsDestination() {
+		lastRemovalIndex = head.Index
+	}
+	if lastRemovalIndex <= head.BaseIndex {
 		return nil, nil
 	}
 	lastIndex, arrival, err := e.findLastSharedVersion(chain, scope, source.Index)
 	if err != nil || lastIndex == OffChain {
 		return nil, err
 	}
-	links, err := chain.listEdits(lastIndex, head.Index-1)
-	index := slices.IndexFunc(links, func(link Link) bool { return link.Content.IsZero() || link.Move.IsSource() })
+	links, err := chain.listEdits(lastIndex, lastRemovalIndex)
+	index := slices.IndexFunc(links, func(link Link) bool {
+		return link.Content.IsZero() || link.Move.IsSource() || link.Move.IsDestination()
+	})
 	if err != nil || index < 0 || links[index].Move.IsSource() {
 		return nil, err
 	}
@@ -221,7 +227,7 @@ func (e *evaluation) findDeleteBeforeReuse(step *step, scope Scope, source LinkI
 	}
 	hasDelete, err := containsMatch(step.parents, func(parent oid.ID) (bool, error) {
 		position, err := chain.getCommitPosition(parent)
-		return position >= removal.Index, err
+		return parent != mover && position >= removal.Index, err
 	})
 	if err != nil || !hasDelete {
 		return nil, err
