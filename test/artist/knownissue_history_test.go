@@ -26,9 +26,10 @@ func TestKnownIssueCherryPickSkipsAnEditThatWasOverwrittenWithNewBytes(t *testin
 	alice.WriteFile(harbor, "an edit of v0")
 	alice.runCausal("submit", "-m", "Overwrite the harbor")
 
-	alice.runWronglyAccepted("cherry-pick", picked)
+	output, err := alice.TryRun("git", "cherry-pick", picked)
 
-	testcluster.FailIfFixed(t, alice.ReadFile(harbor) == "harbor v1", "the file has the picked edit")
+	testcluster.FailIfFixed(t, err != nil || alice.ReadFile(harbor) == "harbor v1", output)
+	require.Contains(t, output, "Kept this branch's later version of "+harbor)
 	alice.expectFile(harbor, "an edit of v0")
 	alice.expectFile(notes, "picked\n")
 }

@@ -356,7 +356,7 @@ func TestNoticeOfADivergedPushCreatesItsAbsentBranch(t *testing.T) {
 	require.Equal(t, tip+"\trefs/heads/hotfix", bob.RunGit("ls-remote", "origin", "hotfix", "refs/diverged/*"))
 }
 
-func TestKnownIssueSubmitAddsAFileToAMovedDirectory(t *testing.T) {
+func TestSubmitOfAFileInAMovedDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.Start(t, testcluster.Options{}))
 	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
@@ -365,10 +365,13 @@ func TestKnownIssueSubmitAddsAFileToAMovedDirectory(t *testing.T) {
 	alice.RunGit("push")
 	bob.CommitFile("Source/new.txt", "new\n")
 
-	_, err := bob.TryRun("git", "push", "origin", "HEAD:refs/for/main")
+	bob.RunExpectingFailure(`one side moved directory "Source"`, "git", "push", "origin", "HEAD:refs/for/main")
 
+	bob.RunExpectingFailure("CONFLICT (file location)", "git", "pull", "--rebase", "origin", "main")
+	bob.RunGit("add", "Code/new.txt")
+	bob.RunGit("-c", "core.editor=true", "rebase", "--continue")
+	bob.RunGit("push", "origin", "HEAD:refs/for/main")
 	alice.RunGit("pull")
-	oldPaths := alice.RunGit("ls-files", "Source")
-	testcluster.FailIfFixed(t, oldPaths == "", err)
-	require.Equal(t, "Source/new.txt", oldPaths)
+	require.Empty(t, alice.RunGit("ls-files", "Source"))
+	requireContent(t, alice, "Code/new.txt", "new\n")
 }

@@ -101,7 +101,28 @@ func (u *submit) applyCommits(objects *history, rebuilt *rebuiltSubmit, workspac
 	if err != nil {
 		return err
 	}
-	return merger.CheckFinalVersions(rebuilt.newTip, u.tip, rebuilt.changeCounts)
+	if err := merger.CheckFinalVersions(rebuilt.newTip, u.tip, rebuilt.changeCounts); err != nil {
+		return err
+	}
+	return u.checkDirectoryMoves(objects, merger, *rebuilt, canRebase)
+}
+
+// checkDirectoryMoves returns a *treemerge.DirectoryMoveError if rebuilt.newTip has a new file in a directory that either side has moved.
+func (u *submit) checkDirectoryMoves(objects *history, merger treemerge.Merger, rebuilt rebuiltSubmit, canRebase bool) (err error) {
+	var bases []oid.ID
+	if canRebase {
+		bases, err = u.incoming.GetParents(rebuilt.unlanded[0])
+	} else {
+		bases, err = u.incoming.FindMergeBases(rebuilt.oldTip, u.tip)
+	}
+	if err != nil {
+		return err
+	}
+	err = merger.CheckDirectoryMoves(objects.ctx, treemerge.CompletedMerge{Base: bases[0], Tip: rebuilt.oldTip, Other: u.tip, Result: rebuilt.newTip})
+	if errors.Is(err, treemerge.ErrTipNotInSource) {
+		return errNotInBatch
+	}
+	return err
 }
 
 func (u *submit) formatMergeMessage() string {
@@ -167,7 +188,8 @@ func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, wo
 	if err != nil {
 		return err
 	}
-	if errors.Is(cause, treemerge.ErrNoMergeBase) || errors.Is(cause, gitstore.ErrPathConflict) {
+	_, isDirectoryMove := errors.AsType[*treemerge.DirectoryMoveError](cause)
+	if isDirectoryMove || errors.Is(cause, treemerge.ErrNoMergeBase) || errors.Is(cause, gitstore.ErrPathConflict) {
 		return explain.RefuseRebuild(cause, branch, updateCommand)
 	}
 	overlap, isOverlap := errors.AsType[*treemerge.OverlapError](cause)

@@ -3,6 +3,7 @@ package treemerge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -22,11 +23,14 @@ func (e *DirectoryMoveError) Error() string {
 	return fmt.Sprintf("one side moved directory %q, and the other added a file to it", e.Directory)
 }
 
+// ErrTipNotInSource reports that CheckDirectoryMoves needs the changes of a merge.Tip that only Merger.Workspace has.
+var ErrTipNotInSource = errors.New("the source repository lacks the tip")
+
 // CheckDirectoryMoves returns a *DirectoryMoveError if merge.Result has a directory that one side has moved.
 // It reads the changes of merge.Tip only if that side has removed such a directory.
 func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge) error {
 	changedDirectories := map[string]bool{}
-	err := m.Workspace.DiffCommits(ctx, merge.Base, merge.Other, func(change gitstore.Change) error {
+	err := m.Source.DiffCommits(ctx, merge.Base, merge.Other, func(change gitstore.Change) error {
 		addParentDirectories(changedDirectories, change.Path)
 		return nil
 	})
@@ -53,19 +57,26 @@ func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge) e
 
 // isDirectoryRestored reports whether side has removed directory, and merge.Result has it.
 func (m Merger) isDirectoryRestored(merge CompletedMerge, side oid.ID, directory string) (bool, error) {
-	if entry, err := m.Workspace.FindEntry(side, directory); err != nil || entry.Mode == object.ModeTree {
+	reader := m.Source
+	if side == merge.Tip {
+		reader = m.Workspace.Reader
+	}
+	if entry, err := reader.FindEntry(side, directory); err != nil || entry.Mode == object.ModeTree {
 		return false, err
 	}
-	baseEntry, baseError := m.Workspace.FindEntry(merge.Base, directory)
+	baseEntry, baseError := m.Source.FindEntry(merge.Base, directory)
 	resultEntry, resultError := m.Workspace.FindEntry(merge.Result, directory)
 	return baseEntry.Mode == object.ModeTree && resultEntry.Mode == object.ModeTree, cmp.Or(baseError, resultError)
 }
 
 // findMoveSources returns the directories above each file that side has deleted while it added one with the same name or content.
 func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID) (map[string]bool, error) {
+	if !m.Source.HasObject(side) {
+		return nil, ErrTipNotInSource
+	}
 	var deletions []gitstore.Change
 	isAddedName, isAddedContent := map[string]bool{}, map[oid.ID]bool{}
-	err := m.Workspace.DiffCommits(ctx, base, side, func(change gitstore.Change) error {
+	err := m.Source.DiffCommits(ctx, base, side, func(change gitstore.Change) error {
 		switch (gitstore.Entry{}) {
 		case change.New:
 			deletions = append(deletions, change)

@@ -77,12 +77,8 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	if err != nil {
 		return false, err
 	}
-	// The sidecar of another asset, which had this path before, has nothing to merge. A GUID that one side has changed is merged.
-	if m.isMovePath[ownerKey] && m.sources[ownerKey] == "" {
-		ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
-		if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID {
-			return true, nil
-		}
+	if m.isOtherAsset(ctx, ownerKey, linked, ours, file.File) {
+		return true, nil
 	}
 	theirs := file.File
 	ours.Path = theirs.Path
@@ -118,6 +114,16 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		}
 	}
 	return false, err
+}
+
+// isOtherAsset reports whether ours is the sidecar of an asset that a move has taken from the path of ownerKey, or has
+// replaced there. It has nothing to merge with theirs. Otherwise a GUID that a side has changed is merged like any line.
+func (m sidecarMerge) isOtherAsset(ctx context.Context, ownerKey filekey.Key, linked, ours, theirs workcopy.File) bool {
+	if !m.isMovePath[ownerKey] || m.sources[ownerKey] != "" {
+		return false
+	}
+	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, theirs)
+	return ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID
 }
 
 // dropsRevert reports whether the parent and revision have both had a version of a sidecar that is newer than

@@ -37,10 +37,26 @@ func (s *Session) rebuildSubmit(ctx context.Context, branch api.Branch, isStale 
 			}
 		}
 	}
+	var rebuilt oid.ID
 	if isStale {
-		return s.integrateOnStaleTip(ctx, branch, commit, tip)
+		rebuilt, err = s.integrateOnStaleTip(ctx, branch, commit, tip)
+	} else {
+		rebuilt, err = s.integrate(ctx, branch.Scope, commit, tip)
 	}
-	return s.integrate(ctx, branch.Scope, commit, tip)
+	if err != nil || rebuilt == commit || rebuilt == tip {
+		return rebuilt, err
+	}
+	paths, err := s.workingCopy.ListFilesInMovedDirectories(ctx, commit, tip, rebuilt)
+	if len(paths) > 0 {
+		return oid.Zero, refuse(CodeMergeConflict, "Nothing was pushed. "+describeMovedDirectory(paths),
+			"Merge, and move each file that belongs in the new directory before you submit:  git causal merge")
+	}
+	return rebuilt, err
+}
+
+// describeMovedDirectory explains paths, a result of ListFilesInMovedDirectories.
+func describeMovedDirectory(paths []string) string {
+	return "One side has added " + summarizePaths(paths) + " to a directory that the other has moved."
 }
 
 // integrateOnStaleTip is integrate for a tip that the majority may have changed or may never accept. It

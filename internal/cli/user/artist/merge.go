@@ -81,6 +81,7 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		result.NextCommand += " --overwrite"
 	}
 	previousHead := s.workingCopy.Head
+	s.reportMovedDirectories(ctx, job)
 	err = s.applyMerge(ctx, job, &result)
 	if job.carries != nil && s.workingCopy.Head != previousHead {
 		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
@@ -95,6 +96,17 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		err = s.refuseUnsubmittableBranch(ctx, job.scope)
 	}
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
+}
+
+// reportMovedDirectories names the new files that job leaves at the old path of a directory.
+func (s *Session) reportMovedDirectories(ctx context.Context, job mergeJob) {
+	if job.merged == job.ours || job.merged == job.theirs {
+		return
+	}
+	// buildMerge has read the same trees, and no failure of a notice should stop the merge.
+	if paths, _ := s.workingCopy.ListFilesInMovedDirectories(ctx, job.ours, job.theirs, job.merged); len(paths) > 0 {
+		s.notifyInfo(describeMovedDirectory(paths), "The merge leaves each file there. Move those that belong in the new directory before you submit.")
+	}
 }
 
 // mergeJob is the state of one merge command.

@@ -42,18 +42,21 @@ func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
 	case reply.Files[0].Revision == theirs:
 		return files.selectTheirs()
 	}
+	if len(listMergeHeads()) > 0 || s.workingCopy.GetOperationInProgress() == "rebase" {
+		return nil
+	}
 	if isUndone, err := s.isPickOfUndoneEdit(ctx, files); err != nil || isUndone {
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), err, refuseDriverFiles(files))
 	}
+	// A link does not record whether its author built on the previous version or overwrote it.
+	s.notifyInfo("Kept this branch's later version of " + explain.FormatName(files.Path) +
+		`. If it lacks the change that you selected, use "git causal restore".`)
 	return nil
 }
 
-// isPickOfUndoneEdit reports whether Git applies files.Theirs outside a merge or a rebase, as in a cherry-pick, and
-// files.Ours follows that link without having its edit. Keeping files.Ours would skip the change that the user selected.
+// isPickOfUndoneEdit reports whether files.Ours follows the link of files.Theirs without having its edit.
+// Outside a merge or a rebase, as in a cherry-pick, keeping files.Ours would skip the change that the user selected.
 func (s *Session) isPickOfUndoneEdit(ctx context.Context, files DriverFiles) (bool, error) {
-	if len(listMergeHeads()) > 0 || s.workingCopy.GetOperationInProgress() == "rebase" {
-		return false, nil
-	}
 	sides, err := s.workingCopy.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
 	if err != nil {
 		return false, err

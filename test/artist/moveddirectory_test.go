@@ -1,0 +1,55 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSubmitRefusesANewFileInAMovedDirectoryUntilAMerge(t *testing.T) {
+	// Each case has the new name of the directory, and the user who submits last.
+	runForEachCommand(t, func(s *studio, arguments string) {
+		const addedPath = "Docs/Drafts/new.txt"
+		newDirectory, lastUser, _ := strings.Cut(arguments, " ")
+		mover := s.joinWithClone("alice", "a")
+		mover.CommitFile("Docs/old.txt", "old\n")
+		mover.runCausal("submit")
+		adder := s.joinWithClone("bob", "a")
+		mover.RunGit("mv", "Docs", newDirectory)
+		mover.RunGit("commit", "--message", "Move the documents")
+		adder.CommitFile(addedPath, "new\n")
+		first, last := mover, adder
+		if lastUser == "mover" {
+			first, last = adder, mover
+		}
+		first.runCausal("submit")
+
+		refusal := last.RunExpectingFailure("has added "+addedPath+" to a directory that the other has moved", "git", "causal", "submit")
+
+		require.Contains(s.t, refusal, "git causal merge")
+		require.Contains(s.t, last.runCausal("merge"), "has added "+addedPath)
+		last.RunGit("mv", "Docs/Drafts", newDirectory)
+		last.runCausal("submit", "-m", "Move the drafts")
+		s.expectPushed("main", newDirectory+"/Drafts/new.txt", "new\n")
+		s.expectPushed("main", newDirectory+"/old.txt", "old\n")
+		require.Empty(s.t, last.RunGit("ls-tree", "origin/main", "Docs"))
+	}, "docs adder", "Manual adder", "docs mover")
+}
+
+func TestSubmitAcceptsANewFileInADirectoryThatWasDeletedOrPartlyMoved(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile("Docs/first.txt", "first\n")
+		alice.CommitFile("Docs/second.txt", "second\n")
+		alice.runCausal("submit")
+		bob := s.joinWithClone("bob", "a")
+		alice.RunGit(strings.Fields(command)...)
+		alice.runCausal("submit", "-m", "Change the documents")
+		bob.CommitFile("Docs/new.txt", "new\n")
+
+		bob.runCausal("submit")
+
+		s.expectPushed("main", "Docs/new.txt", "new\n")
+	}, "rm -r Docs", "mv Docs/first.txt first.txt")
+}
