@@ -11,3 +11,5 @@ version has undone the incoming edit. That costs one request for each such file.
 **Tests.** `TestCherryPickConflictsOnlyIfTheLaterVersionLacksThePickedEdit`, and the model's script `pick-of-an-edit-that-a-restore-replaced`.
 
 **Limit.** A link does not record an overwrite. If a user replaced the edit with bytes that the chain never had, they count as an edit of it, and the cherry-pick keeps them.
+An uncommitted `restore` followed by a save leaves the same chain as an edit, so no rule can tell them apart. The driver therefore names each file whose later version it keeps.
+A conflict for every such file was rejected, since it would stop each pick of an edit that later ones build on.

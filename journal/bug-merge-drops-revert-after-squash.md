@@ -15,7 +15,6 @@ Each change of a file that both sides edited starts two processes, and a busy tr
 changes of one file, only an exact intermediate version is recognized.
 
 **Still open.** Without setup, `git merge` runs no [hook](bug-pull-drops-revert-of-cherry-pick.md), and the server has no record of a squash:
-`TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange`. `git causal merge` keeps Git's result if the reverting side's
-changes do not apply in order and the other side never had one of its exact versions.
+`TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange`. `git causal merge` has [limits too](bug-merge-drops-revert-in-a-resolution.md).
 
 **Test.** `TestMergeConflictsIfOneSideHasRevertedASquashedChange`.

@@ -15,11 +15,8 @@ that conflict only from a side that has the new path, so `git checkout --ours` o
 
 **Wrong guess.** By reading, `removeRenamedFiles` dropped the conflict. But the series ends in a delete, which equals Git's result at that path, so there was none.
 
-**Still open.** Of seven failing seeds of a fuzzer of sidecars, one passed before this fix, and three pass with it. No fix was tried for the others:
-
-- A revert that is the resolution of a merge conflict is in no series, which omits merge commits.
-  `TestKnownIssueMergeDropsARevertThatIsTheResolutionOfAConflict` shows it. The diff against the first parent would repeat the other parent's commits, and break other series.
-- Two seeds combine a revert with a squash across a move, one in a merge and one in a carry. Their causes were not traced.
+**Remaining seeds.** Of seven failing seeds of a fuzzer of sidecars, one passed before this fix, and three pass with it. The others had
+[a revert in a resolution](bug-merge-drops-revert-in-a-resolution.md), or after a squash in [a merge](bug-merge-drops-revert-after-squash-across-move.md) or [a carry](bug-carry-drops-revert-of-a-squash.md).
 
 **Tests.** `TestRevertOfACarriedSidecarThatWasThenMovedConflicts`, `TestRevertOfASquashedChangeConflictsAfterARename`,
 `TestMergeAfterASquashAnEditAndARenameHasNoConflict`.

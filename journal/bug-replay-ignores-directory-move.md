@@ -13,8 +13,6 @@ content of one that it deleted there.
 **Cost.** One more diff of the push in each replay that is no fast-forward. The evidence is coarser than Git's, so a push can diverge
 that Git merges cleanly.
 
-**Limits.** A move that changes the name and content of every file counts as a removal. The rebase of a submit has
-no such check: a submit from before the move adds its file at the old path
-(`TestKnownIssueSubmitAddsAFileToAMovedDirectory`). No fix was tried for submits.
+**Limits.** A move that changes the name and content of every file counts as a removal. Submits got [the same check](bug-submit-ignores-directory-move.md) later.
 
 **Test.** `TestReplayDivergesIfOneOfficeAddsAFileToADirectoryThatTheOtherMoved`, in both directions.

@@ -12,5 +12,4 @@
 
 **Failed attempt.** Comparing exact paths in `KeepNewDirectories` changed nothing, because a respelled file does not count as added.
 
-**Still open.** Stock `git pull` does not extend the cone. A submit from before the rename adds a new file under the old spelling, as for
-[any moved directory](bug-replay-ignores-directory-move.md). No file is lost. A refusal of two spellings of a directory was not tried: it would also refuse repositories that have both on purpose.
+**Still open.** Stock `git pull` does not extend the cone. A submit from before the rename [is refused](bug-submit-ignores-directory-move.md). A refusal of two spellings of a directory was not tried: it would also refuse repositories that have both on purpose.

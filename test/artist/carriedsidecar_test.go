@@ -1,9 +1,12 @@
 package artist_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestSidecarThatACarriedMoveDidNotTakeConflictsInTheMerge(t *testing.T) {
@@ -74,4 +77,36 @@ func TestCarryKeepsARevertOfItsBranchsOwnLink(t *testing.T) {
 	require.Contains(t, bob.runCausal("lock", "--sync", harbor), "Not taken")
 
 	bob.expectFile(harborMeta, formatSettings(harborGUID, 1, 512))
+}
+
+func TestKnownIssueMergeDropsARevertThatOnlyAThirdBranchHasAsACommit(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	carol := s.joinWithClone("carol", "a")
+	carol.RunGit("switch", "-c", "lighting")
+	alice.RunGit("switch", "-c", "props")
+	bob.writeSettings(1, 1024)
+	bob.edit(harbor, "harbor v2")
+	alice.runCausal("lock", "--sync", harbor)
+	alice.writeSettings(0, 1024)
+	alice.edit(harbor, "harbor v3")
+	carol.edit(harbor, "harbor v4")
+
+	output, err := carol.TryRun("git", "causal", "merge", "main")
+
+	testcluster.FailIfFixed(t, err != nil || carol.ReadFile(harborMeta) == formatSettings(harborGUID, 0, 1024), output)
+	carol.expectFile(harborMeta, formatSettings(harborGUID, 1, 1024))
+}
+
+func TestKnownIssueMergeDropsARevertOfALineMergedSquashNextToAnotherChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := landAsSquash(s)
+	bob.CommitFile(notes, seededNotes+"bob\n")
+	bob.RunGit("push")
+	alice.CommitFile(notes, strings.Replace(cheatNotes, "two", "alice", 1))
+	alice.RunGit("push")
+
+	output, err := bob.TryRun("git", "causal", "merge", "props")
+
+	testcluster.FailIfFixed(t, err != nil || !strings.Contains(bob.ReadFile(notes), "cheat"), output)
+	require.Contains(t, bob.ReadFile(notes), "cheat\nalice\n")
 }
