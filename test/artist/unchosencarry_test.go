@@ -171,3 +171,43 @@ func TestStockSquashWithANewMessageIsAttributedByItsOtherFiles(t *testing.T) {
 		s.expectPushed("main", readme, "alice's readme")
 	}, "origin/props", "side")
 }
+
+// takeDeleteAndLockInRelease gives bob a carried delete of harbor on main, and then its lock on the trunk of another scope.
+func takeDeleteAndLockInRelease(t *testing.T) (*studio, artist) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
+	bob := s.joinWithClone("bob", "a")
+	bob.runCausal("lock", "--take", harbor)
+	bob.CommitFile(notes, "bob's notes")
+	bob.RunGit("switch", "release")
+	bob.runCausal("lock", harbor)
+	return s, bob
+}
+
+func TestOwnDeleteIsAcceptedBesideItsCarryInAnotherScope(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"delete and push": "git rm " + harbor + " && git commit -m Delete && git push",
+		"move and submit": "git mv " + harbor + " moved.uasset && git causal submit -m Move",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, bob := takeDeleteAndLockInRelease(t)
+
+			bob.Run("sh", "-c", command)
+
+			require.Equal(t, bob.GetRevision("HEAD"), s.getTip("release"))
+			require.Empty(t, bob.RunGit("ls-tree", "HEAD", harbor))
+		})
+	}
+}
+
+func TestSquashOfACarriedDeleteIntoAnotherScopeIsRefused(t *testing.T) {
+	s, bob := takeDeleteAndLockInRelease(t)
+	bob.Run("sh", "-c", "git merge --squash main && git commit -m Notes")
+
+	bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "push")
+
+	s.expectPushed("release", harbor, "harbor v0")
+}

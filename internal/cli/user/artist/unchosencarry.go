@@ -36,7 +36,13 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 		return nil, err
 	}
 	if last != nil {
-		histories = append(histories, last)
+		isUnrelated, err := s.isUnrelatedToLastCarry(ctx, local)
+		if err != nil {
+			return nil, err
+		}
+		if !isUnrelated {
+			histories = append(histories, last)
+		}
 	}
 	var all []carry.File
 	for _, history := range histories {
@@ -48,6 +54,37 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 	}
 	slices.SortFunc(all, func(left, right carry.File) int { return strings.Compare(left.Path, right.Path) })
 	return slices.CompactFunc(all, func(left, right carry.File) bool { return left.Path == right.Path }), nil
+}
+
+// isUnrelatedToLastCarry reports whether the private branch is in another scope than local, and the user's commits repeat
+// no change of its local branch except carried deletes. All deletes of a path are equal, so those do not indicate a squash.
+func (s *Session) isUnrelatedToLastCarry(ctx context.Context, local localCarries) (bool, error) {
+	private := s.workingCopy.ReadPrivateBranch()
+	if private.Scope == "" || local.branch.Scope == "" || private.Scope == local.branch.Scope {
+		return false, nil
+	}
+	branchTip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+private.LocalBranch)
+	if err != nil || branchTip.IsZero() {
+		return false, err
+	}
+	differences, err := s.workingCopy.ListOwnDifferences(ctx, local.Tip)
+	if err != nil {
+		return false, err
+	}
+	for _, difference := range differences {
+		versions, err := s.workingCopy.LookUpVersions(difference.New.Path, private.Tip, branchTip)
+		if err != nil {
+			return false, err
+		}
+		isInCarry, isInBranch := versions[0].ID == difference.New.ID, versions[1].ID == difference.New.ID
+		if difference.New.IsAbsent() && isInCarry {
+			continue
+		}
+		if isInCarry || isInBranch {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // readOtherBranchCarries returns the histories of the other local branches, even deleted ones, on which this working copy holds locks in scope.
