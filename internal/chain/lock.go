@@ -3,6 +3,8 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"path"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -43,8 +45,9 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		return check, err
 	}
 	isUnmergeable, err := chain.isUnmergeable(tip)
-	isAbsent := tip.getContent().IsZero() && chain.record.Head.Content.IsZero()
-	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isAbsent, !isUnmergeable && isAbsent
+	// A lock on an absent GUID sidecar would keep the carries of other branches from moving it with its asset.
+	isReservable := tip.getContent().IsZero() && chain.record.Head.Content.IsZero() && !slices.Contains(guidSuffixes, path.Ext(string(key)))
+	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isReservable, !isUnmergeable && isReservable
 	return check, err
 }
 

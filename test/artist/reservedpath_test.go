@@ -28,3 +28,23 @@ func TestLockOfAShellGlobLeavesANewTextFileMergeable(t *testing.T) {
 	alice.Run("sh", "-c", "git causal lock Props/* && git causal lock *")
 	studio.expectLocks(harbor+":alice", docks+":alice", crate+":alice", newAsset+":alice")
 }
+
+// A lock would make the sidecar unmergeable, and a carry would then move its asset without it.
+func TestAbsentSidecarNeedsNoLock(t *testing.T) {
+	const first, second = "Maps/First.umap", "Maps/Second.umap"
+	s, alice, bob := joinWithSettings(t)
+	formatMove := func(source, destination string) string {
+		return "git mv " + source + " " + destination + " && git mv " + source + ".meta " + destination + ".meta && git commit -m Move"
+	}
+	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && "+formatMove(harbor, first)+" && git causal submit")
+	bob.runCausal("lock", "--take", harbor)
+	bob.Run("sh", "-c", formatMove(first, second))
+
+	require.NotContains(t, bob.runCausal("status"), "NOT safe")
+	bob.runCausal("submit")
+	bob.RunExpectingFailure("lockable", "git", "causal", "lock", first+".meta")
+	alice.runCausal("lock", "--take", first)
+
+	s.expectLocks(first+":alice", second+":alice")
+	require.Equal(t, second+".meta", alice.RunGit("ls-files", "*.meta"))
+}
