@@ -33,12 +33,9 @@ func TestLockOfAShellGlobLeavesANewTextFileMergeable(t *testing.T) {
 func TestAbsentSidecarNeedsNoLock(t *testing.T) {
 	const first, second = "Maps/First.umap", "Maps/Second.umap"
 	s, alice, bob := joinWithSettings(t)
-	formatMove := func(source, destination string) string {
-		return "git mv " + source + " " + destination + " && git mv " + source + ".meta " + destination + ".meta && git commit -m Move"
-	}
-	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && "+formatMove(harbor, first)+" && git causal submit")
+	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && "+formatMoveWithSidecar(harbor, first)+" && git causal submit")
 	bob.runCausal("lock", "--take", harbor)
-	bob.Run("sh", "-c", formatMove(first, second))
+	bob.Run("sh", "-c", formatMoveWithSidecar(first, second))
 
 	require.NotContains(t, bob.runCausal("status"), "NOT safe")
 	bob.runCausal("submit")
