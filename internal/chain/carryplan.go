@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"cmp"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -150,36 +152,63 @@ func (p *carryPlanner) requireVersion(
 	return true, p.requireLink(LinkID{key, index})
 }
 
-// requireDestinationDeletes raises each destination of a move to its delete, if the revision taken for the file that
-// required it has that delete. The carry would otherwise add a file that neither its parent nor that revision has.
+// requireDestinationDeletes raises each destination of a move to its delete, if the revision taken for a required file
+// that moves connect it to has that delete. The carry would otherwise add a file that neither its parent nor that revision has.
 func (p *carryPlanner) requireDestinationDeletes() error {
+	moveGroups := disjointSets[filekey.Key]{}
+	p.joinMovedFiles(moveGroups)
+	revisionsByGroup := map[filekey.Key]*orderedSet[oid.ID]{}
+	for _, file := range p.raisedFiles {
+		if _, isRequired := p.origins[file.chain.file.Key]; !isRequired {
+			continue
+		}
+		link, err := file.chain.getLink(file.index)
+		if err != nil {
+			return err
+		}
+		root := moveGroups.findRoot(file.chain.file.Key)
+		revisionsByGroup[root] = cmp.Or(revisionsByGroup[root], &orderedSet[oid.ID]{})
+		revisionsByGroup[root].add(link.Revision)
+	}
 	// addRequirement appends to raisedFiles if a delete is the source of another move.
 	for offset := 0; offset < len(p.raisedFiles); offset++ { //nolint:intrange // The slice grows in the loop.
 		file := p.raisedFiles[offset]
-		if file.reason.cause.Index == 0 || file.reason.isRetracted {
+		revisions := revisionsByGroup[moveGroups.findRoot(file.reason.origin)]
+		if file.reason.cause.Index == 0 || file.reason.isRetracted || revisions == nil {
 			continue
 		}
-		origin := p.files[file.reason.origin]
-		originLink, err := origin.chain.getLink(origin.index)
-		if err != nil {
-			return err
-		}
-		version, err := p.readSnapshot(originLink.Revision, file.chain.file.Key)
-		if err != nil {
-			return err
-		}
-		if !version.isAbsent() {
-			continue
-		}
-		position, err := file.chain.getPosition(version)
-		if err == nil && position > file.index {
-			err = p.addRequirement(requirement{LinkID: LinkID{file.chain.file.Key, position}, origin: file.reason.origin})
-		}
-		if err != nil {
-			return err
+		for _, revision := range revisions.values {
+			if file.index >= file.chain.record.Head.Index {
+				break
+			}
+			if err := p.requireDelete(file, revision); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// requireDelete raises file to its position at revision, if it is absent there.
+func (p *carryPlanner) requireDelete(file *closureFile, revision oid.ID) error {
+	version, err := p.readSnapshot(revision, file.chain.file.Key)
+	if err != nil || !version.isAbsent() {
+		return err
+	}
+	position, err := file.chain.getPosition(version)
+	if err != nil || position <= file.index {
+		return err
+	}
+	return p.addRequirement(requirement{LinkID: LinkID{file.chain.file.Key, position}, origin: file.reason.origin})
+}
+
+// joinMovedFiles joins in groups the members of each move that the closure has passed.
+func (p *carryPlanner) joinMovedFiles(groups disjointSets[filekey.Key]) {
+	for move := range p.passedMoves {
+		for _, member := range move.Members {
+			groups.joinSets(member.Key, move.Members[0].Key)
+		}
+	}
 }
 
 // listFiles returns the files of the closure so far. It omits a file that was neither requested nor referenced and
@@ -261,11 +290,7 @@ func (p *carryPlanner) replacesUnknownEdit(file *closureFile, ours snapshot, lin
 
 // numberGroups sets the Group of each file of plan, from 1 on.
 func (p *carryPlanner) numberGroups(plan CarryPlan) {
-	for move := range p.passedMoves {
-		for _, member := range move.Members {
-			p.groups.joinSets(member.Key, move.Members[0].Key)
-		}
-	}
+	p.joinMovedFiles(p.groups)
 	for _, file := range p.raisedFiles {
 		if sidecar := file.reason.sidecar; sidecar != "" {
 			p.groups.joinSets(sidecar, file.chain.file.Key)

@@ -15,7 +15,9 @@ import (
 
 func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 	const move = "lock alice A f; commit A f=- g=v0; push alice --unlock A;"
-	for _, test := range []struct{ name, script, path, expected string }{
+	const deleteBetweenHeads = move + "lock alice A f; lock alice A g; lock alice A h; commit A f=v2; commit A f=- h=v2;" +
+		"commit A g=-; commit A h=v3; push alice A"
+	for _, test := range []struct{ name, script, paths, expected string }{
 		{"current file", "", "f", ""},
 		{"edit without its commit's other edits", "lock alice A f; lock alice A e; commit A f=v1 e=e1; push alice A",
 			"f", "f=v1 requested"},
@@ -28,12 +30,17 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 			"push alice A", "f", "f=v2 requested"},
 		{"recreated source with the last of two destinations", move + "lock alice A f; lock alice A g; commit A g=- h=v0;" +
 			"commit A f=v2; push alice A", "f", "f=v2 requested, h=v0 destination"},
+		{"destination that only the first file's revision deletes", deleteBetweenHeads, "h f", "h=v3 requested, f= requested"},
+		{"destination that only the second file's revision deletes", deleteBetweenHeads, "f h", "f= requested, h=v3 requested"},
 		{"file of a recreated sidecar", "commit A t.png=t0 t.png.meta=m0; commit A t.png=- t.png.meta=-;" +
 			"commit A t.png=t1 t.png.meta=m0; push alice A", "t.png.meta", "t.png.meta=m0 requested, t.png=t1 referenced"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			driver := runScript(t, strings.ReplaceAll("start e=e0; fork A;"+test.script, ";", "\n"))
-			keys := []filekey.Key{filekey.FromPath(test.path)}
+			var keys []filekey.Key
+			for path := range strings.FieldsSeq(test.paths) {
+				keys = append(keys, filekey.FromPath(path))
+			}
 			plan, err := driver.rules.PlanCarry(chain.DefaultScope, driver.resolve("main"), keys)
 			require.NoError(t, err)
 			var actual []string
