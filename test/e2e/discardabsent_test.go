@@ -141,7 +141,7 @@ func TestDiscardKeepsTheStoredCommitsAfterTheLastServedTip(t *testing.T) {
 	cluster.Restart("a")
 
 	listCommand := "git fetch origin && git fetch origin " + featureTip + " && git log --graph " + featureTip + " --not --remotes"
-	const mergeCommand, createCommand = "git pull && git merge COMMIT && git push", "git push origin COMMIT:refs/heads/BRANCH"
+	const mergeCommand, createCommand = "git pull && git merge COMMIT && git push --no-verify", "git push --no-verify origin COMMIT:refs/heads/BRANCH"
 	for _, expected := range []string{"refs/heads/feature is deleted", listCommand, mergeCommand, createCommand} {
 		require.Contains(t, output, expected)
 	}
@@ -219,8 +219,10 @@ func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
 		w.alice.RunGit("push", "origin", branch)
 	}
 	w.alice.RunGit("switch", "main")
-	w.alice.RunGit("push", "origin", ":abandoned", "main:refs/heads/landed")
-	losePushes(t, cluster, w, w.revision, func() {
+	// A branch that descends from the served tip could have been fast-forwarded into main.
+	servedTip := w.alice.CommitFile("Served.txt", "not on the other branches\n")
+	w.alice.RunGit("push", "origin", "main", ":abandoned", "main:refs/heads/landed")
+	losePushes(t, cluster, w, servedTip, func() {
 		w.alice.RunGit("merge", "--no-edit", "feature")
 		w.alice.RunGit("push", "origin", "main")
 		w.alice.RunGit("push", "origin", ":feature", ":landed")
@@ -231,10 +233,69 @@ func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
 
 	require.Equal(t, 1, strings.Count(output, "Kept:"), output)
 	require.Contains(t, output, "Kept: commit "+tipsByBranch["feature"])
+	w.Clone("bob", "a").Run("sh", "-c", findFetchAdvice(output))
+	require.FileExists(t, w.Clone("carol", "a").GetPath("feature.txt"))
+}
+
+// findFetchAdvice returns the first advised command in output that begins with a fetch.
+func findFetchAdvice(output string) string {
 	_, advice, _ := strings.Cut(output, "  git fetch")
 	advice, _, _ = strings.Cut(advice, "\n")
-	w.Clone("bob", "a").Run("sh", "-c", "git fetch"+advice)
-	require.FileExists(t, w.Clone("carol", "a").GetPath("feature.txt"))
+	return "git fetch" + advice
+}
+
+func TestDiscardReportsABranchThatWasFastForwardedAndDeletedBeforeTheLostPush(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	servedTip := w.revision
+	w.alice.RunGit("switch", "-c", "feature")
+	w.alice.CommitFile(mapPath, "a draft whose blob a partial clone lacks")
+	featureTip := w.alice.CommitFile(mapPath, "stored draft")
+	w.alice.RunGit("push", "origin", "feature")
+	w.alice.RunGit("switch", "main")
+	w.alice.RunGit("merge", "--ff-only", "feature")
+	w.alice.RunGit("push", "origin", "main")
+	w.alice.RunGit("push", "origin", ":feature")
+	losePushes(t, cluster, w, servedTip, func() { w.alice.RunGit("push", "-o", "unlock") })
+
+	output := runRecover(t, cluster, "a", "--discard-absent")
+	cluster.Restart("a")
+
+	require.Contains(t, output, "Kept: commit "+featureTip)
+	w.Clone("bob", "a", "--filter=blob:none").Run("sh", "-c", findFetchAdvice(output))
+	require.Equal(t, "stored draft", w.Clone("carol", "a").ReadFile(mapPath))
+}
+
+func TestDiscardDoesNotAdviseMergingACommitThatAForcedUpdateRemoved(t *testing.T) {
+	t.Parallel()
+	for name, isMainRewound := range map[string]bool{"no rewind": false, "rewind of main": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+			w := startWorkload(t, cluster, "a")
+			w.alice.RunGit("switch", "-c", "feature")
+			removed := w.alice.CommitFile("Secret.txt", "secret\n")
+			w.alice.RunGit("push", "--set-upstream", "origin", "feature")
+			losePushes(t, cluster, w, w.revision, func() {
+				w.alice.RunGit("push")
+				w.alice.RunGit("reset", "--hard", w.revision)
+				w.alice.RunGit("push", "--force")
+				if isMainRewound {
+					w.alice.CommitFile("OtherLarge.txt", generateText(1<<21))
+					w.alice.RunGit("push", "origin", "HEAD:main")
+				}
+			})
+
+			output := runRecover(t, cluster, "a", "--discard-absent")
+
+			if isMainRewound {
+				testcluster.RequireContainsAll(t, output, "Kept: commit "+removed, "removed from refs/heads/feature")
+			} else {
+				require.NotContains(t, output, "git merge")
+			}
+		})
+	}
 }
 
 func TestDiscardKeepsAForcedUpdateThatPrecedesTheServedTip(t *testing.T) {

@@ -113,6 +113,8 @@ func printPossibleLosses(output io.Writer, report recovery.Report) {
 	}
 }
 
+// printDiscard advises --no-verify because the server has those LFS objects, and
+// the pre-push hook of Git LFS fails at a blob that a partial clone has not downloaded.
 func printDiscard(output io.Writer, discard recovery.Discard) {
 	for _, rewind := range discard.Rewinds {
 		outcome := "is back at " + rewind.NewTip.String()
@@ -127,12 +129,15 @@ func printDiscard(output io.Writer, discard recovery.Discard) {
 	}
 	if len(discard.KeptTips) > 0 {
 		fmt.Fprint(output, "One list can have commits of several branches, and no record says which. Ask their authors if in doubt.\n"+
-			"On each branch, merge only the newest COMMIT that was pushed to it:  git pull && git merge COMMIT && git push\n"+
-			"If that BRANCH is deleted, create it again:  git push origin COMMIT:refs/heads/BRANCH\n")
+			"On each branch, merge only the newest COMMIT that was pushed to it:  git pull && git merge COMMIT && git push --no-verify\n"+
+			"If that BRANCH is deleted, create it again:  git push --no-verify origin COMMIT:refs/heads/BRANCH\n")
+		for _, ref := range discard.ForcedRefs {
+			fmt.Fprintf(output, "A list can also have commits that a forced push removed from %s on purpose. Do not merge those.\n", ref)
+		}
 	}
 	for _, branch := range discard.DeletedBranches {
-		fmt.Fprintf(output, "Kept: commit %s of repository %s was the tip of the deleted %s. If a discarded commit had merged it, run on that commit's branch:\n"+
-			"  git fetch origin %[1]s && git merge %[1]s && git push\n", branch.Tip, discard.Repository, branch.Name)
+		fmt.Fprintf(output, "Kept: commit %s of repository %s was the tip of the deleted %s. If a discarded push had merged it, run on that push's branch:\n"+
+			"  git fetch origin %[1]s && git merge %[1]s && git push --no-verify\n", branch.Tip, discard.Repository, branch.Name)
 	}
 }
 

@@ -22,8 +22,11 @@ type Discard struct {
 	Repository string
 	Rewinds    []Rewind
 	// KeptTips reach the accepted commits that the store has and that no ref has any longer.
+	// It is empty without Rewinds, because only users' forced updates and deletions have removed commits then.
 	KeptTips []oid.ID
-	// DeletedBranches were deleted after the first lost push, so a lost commit may have merged them.
+	// ForcedRefs had a lost commit removed by a forced update, which may have removed ancestors of KeptTips too.
+	ForcedRefs []string
+	// DeletedBranches may have been merged by a push that Rewinds undo.
 	DeletedBranches []state.Ref
 }
 
@@ -100,6 +103,7 @@ func (d *discarder) editState(ctx context.Context) error {
 	if d.DeletedBranches, err = d.listDeletedBranches(); err != nil {
 		return err
 	}
+	d.ForcedRefs = d.listForcedRefs()
 	isReachable, err := d.retireUnreachableCommits(ctx, roots)
 	if err != nil {
 		return err
@@ -184,7 +188,32 @@ func (d *discarder) markUndoneRemovals() error {
 	return nil
 }
 
-// listDeletedBranches returns the branches that were deleted since the first lost push, and whose stored tip their trunk lacks now.
+func (d *discarder) listForcedRefs() (refs []string) {
+	for entry := range d.txn.GetView().ScanAudit(d.Repository, 0) {
+		tip, err := oid.Parse(entry.OldTip)
+		if err == nil && entry.Action == repo.ActionForceUpdate && strings.HasPrefix(entry.Ref, state.BranchPrefix) && d.isLost(tip) {
+			refs = append(refs, entry.Ref)
+		}
+	}
+	slices.Sort(refs)
+	return slices.Compact(refs)
+}
+
+// descendsFromRewoundBranch reports whether a rewound branch of scope can have been fast-forwarded to tip after its NewTip.
+func (d *discarder) descendsFromRewoundBranch(scope string, tip oid.ID) (bool, error) {
+	for _, rewind := range d.Rewinds {
+		if branch, exists := d.keys.Branch(rewind.Ref).Get(d.txn); !exists || branch.Scope != scope || rewind.NewTip == tip {
+			continue
+		}
+		if isDescendant, err := d.git.IsAncestor(rewind.NewTip, tip); err != nil || isDescendant {
+			return isDescendant, err
+		}
+	}
+	return false, nil
+}
+
+// listDeletedBranches returns the deleted branches whose stored tip their trunk lacks now, if they were deleted
+// since the first lost push or descend from a rewound branch. A rewind also undoes the stored pushes after NewTip.
 func (d *discarder) listDeletedBranches() (branches []state.Ref, _ error) {
 	view, firstLostSequence := d.txn.GetView(), uint64(math.MaxUint64)
 	scopes := slices.Collect(d.keys.Scopes().Scan(view))
@@ -199,12 +228,16 @@ func (d *discarder) listDeletedBranches() (branches []state.Ref, _ error) {
 		}
 	}
 	for entry := range view.ScanAudit(d.Repository, 0) {
-		if entry.Sequence < firstLostSequence {
-			break
-		}
 		tip, err := oid.Parse(entry.OldTip)
 		if err != nil || entry.Action != repo.ActionDeleteRef || !strings.HasPrefix(entry.Ref, state.BranchPrefix) || d.isLost(tip) {
 			continue
+		}
+		if entry.Sequence < firstLostSequence {
+			if isDescendant, err := d.descendsFromRewoundBranch(entry.Scope, tip); err != nil {
+				return nil, err
+			} else if !isDescendant {
+				continue
+			}
 		}
 		scope, _ := d.keys.Scope(entry.Scope).Get(d.txn)
 		isLanded := false
@@ -301,9 +334,12 @@ func (d *discarder) retireUnreachableCommits(ctx context.Context, roots []oid.ID
 			delete(isTip, parent)
 		}
 	}
-	d.KeptTips = slices.SortedFunc(maps.Keys(isTip), func(left, right oid.ID) int { return slices.Compare(left[:], right[:]) })
-	for _, tip := range d.KeptTips {
+	keptTips := slices.SortedFunc(maps.Keys(isTip), func(left, right oid.ID) int { return slices.Compare(left[:], right[:]) })
+	for _, tip := range keptTips {
 		d.keys.RetiredTip(tip).Put(d.txn, tip)
+	}
+	if len(d.Rewinds) > 0 {
+		d.KeptTips = keptTips
 	}
 	return isReachable, nil
 }
