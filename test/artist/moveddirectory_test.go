@@ -53,3 +53,19 @@ func TestSubmitAcceptsANewFileInADirectoryThatWasDeletedOrPartlyMoved(t *testing
 		s.expectPushed("main", "Docs/new.txt", "new\n")
 	}, "rm -r Docs", "mv Docs/first.txt first.txt")
 }
+
+func TestSyncNamesANewFileInAMovedDirectory(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile("Docs/old.txt", "old\n")
+	alice.runCausal("submit")
+	bob := s.joinWithClone("bob", "a")
+	alice.RunGit("mv", "Docs", "docs")
+	alice.runCausal("submit", "-m", "Respell the documents")
+	alice.edit(harbor, "harbor v1")
+	bob.CommitFile("Docs/new.txt", "new\n")
+
+	require.Contains(t, bob.runCausal("lock", "--sync", harbor), "has added Docs/new.txt to a directory that the other has moved")
+
+	bob.expectFile("Docs/new.txt", "new\n")
+}

@@ -81,7 +81,7 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		result.NextCommand += " --overwrite"
 	}
 	previousHead := s.workingCopy.Head
-	s.reportMovedDirectories(ctx, job)
+	s.reportMovedDirectories(ctx, job.ours, job.theirs, job.merged)
 	err = s.applyMerge(ctx, job, &result)
 	if job.carries != nil && s.workingCopy.Head != previousHead {
 		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
@@ -98,14 +98,14 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
 }
 
-// reportMovedDirectories names the new files that job leaves at the old path of a directory.
-func (s *Session) reportMovedDirectories(ctx context.Context, job mergeJob) {
-	if job.merged == job.ours || job.merged == job.theirs {
+// reportMovedDirectories names the new files that merged, the merge or rebase of ours and theirs, leaves at the old path of a directory.
+func (s *Session) reportMovedDirectories(ctx context.Context, ours, theirs, merged oid.ID) {
+	if merged == ours || merged == theirs {
 		return
 	}
-	// buildMerge has read the same trees, and no failure of a notice should stop the merge.
-	if paths, _ := s.workingCopy.ListFilesInMovedDirectories(ctx, job.ours, job.theirs, job.merged); len(paths) > 0 {
-		s.notifyInfo(describeMovedDirectory(paths), "The merge leaves each file there. Move those that belong in the new directory before you submit.")
+	// The merge has read the same trees, and no failure of a notice should stop it.
+	if paths, _ := s.workingCopy.ListFilesInMovedDirectories(ctx, ours, theirs, merged); len(paths) > 0 {
+		s.notifyInfo(describeMovedDirectory(paths), "Each file stays there. Move those that belong in the new directory before you submit.")
 	}
 }
 

@@ -357,6 +357,7 @@ func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carry
 		return err
 	}
 	s.notifyInfo(describeSidecarConflicts(conflicts)...)
+	s.reportMovedDirectories(ctx, ownCommits, target, integrated)
 	if len(files) == 0 {
 		if s.workingCopy.ReadPrivateBranch().LocalBranch != branch.Name {
 			return nil
