@@ -7,6 +7,7 @@
 | Moves the asset, changes its settings, and adds another asset | Git took the new asset's sidecar for the rename. The plan reset that one, and the edit was gone |
 | Moves the asset, and puts another at its path | Git saw no rename, and merged the edit into the other asset's sidecar |
 | Moves a new asset, of which the first user's branch has a squash or a carry | The base had neither path, and the plan deleted the edited sidecar with its asset |
+| Carries and moves the asset, which rewrites the paths in its Godot `.import` | Git saw no rename, and the plan resolved the modify/delete conflict as a delete |
 | Saves the asset with a new GUID, and the lines conflict | The plan took the two GUIDs for two assets, and kept one whole sidecar |
 
 **Cause.** The server's plan can only select whole versions, so it relied on Git to bring an edit to the right path. Git pairs by path and by similarity.

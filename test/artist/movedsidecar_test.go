@@ -131,3 +131,20 @@ func TestSidecarEditOfASquashedAssetFollowsALaterMove(t *testing.T) {
 	s.expectPushed("props", pier+".meta", formatSettings(otherGUID, 0, 32))
 	require.NoFileExists(t, alice.GetPath(bayMeta))
 }
+
+func TestAdviceOfAConflictInASparseCloneCanKeepADelete(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithCloneOptions("bob", "--dir", "Maps")
+	alice.RunGit("switch", "-c", "props")
+	alice.submitTextFile(notes)
+	bob.RunGit("rm", notes)
+	bob.runCausal("submit", "-m", "Delete the notes")
+	refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
+	bob.Run("rm", notes)
+
+	bob.runCure(refusal)
+
+	require.Equal(t, s.getTip("main"), bob.GetRevision("HEAD"))
+	require.Equal(t, s.getTip("props"), bob.GetRevision("HEAD^2"))
+	require.Empty(t, bob.RunGit("ls-tree", "HEAD", notes))
+}

@@ -373,3 +373,24 @@ func TestSquashKeepsTheGUIDOfAnAssetThatWasPutBackOverItsReplacement(t *testing.
 
 	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
 }
+
+func TestSubmitOfAMergeWithACarriedSettingConflictsWithItsPushedRevert(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("push", "origin", "main:props")
+	alice.writeSettings(1, 1024)
+	alice.edit(harbor, "harbor v2")
+	alice.submitSettings(0, 1024)
+	bob.Run("sh", "-c", "git fetch && git switch props")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.CommitFile(harbor, "harbor v3")
+	alice.RunGit("switch", "props")
+	alice.submitTextFile("other.txt")
+	bob.runCausal("merge")
+	alice.runCausal("merge", "main")
+	alice.runCausal("submit")
+
+	bob.expectRefusal(exitLocalEdits, "submit")
+
+	s.resolveSettings(bob, bob.expectRefusal(exitLocalEdits, "merge"), 0, 1024)
+	s.expectPushed("props", harbor, "harbor v3")
+}

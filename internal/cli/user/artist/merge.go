@@ -363,9 +363,10 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if job.isSquash {
 		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
 	}
-	commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone.
-		commit = "git add --sparse -- " + explain.QuotePathspecs(textConflicts...) + " && " + commit
+		commit = "git add --sparse -- " + explain.QuotePathspecs(textConflicts...) + " && " + strings.TrimSpace(commit)
+	} else {
+		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	}
 	return refuse(CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),

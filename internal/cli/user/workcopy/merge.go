@@ -217,6 +217,9 @@ func (c *Copy) Integrate(
 		}
 	}
 	merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
+	if err == nil {
+		err = c.AddIncomingRevertConflicts(ctx, &merge)
+	}
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -1,0 +1,11 @@
+# The advice after a conflict failed in a sparse clone
+
+**Found by** a model tester of sparse clones, with Git 2.56.
+
+**Symptom.** If the user kept a delete, the printed `git add --sparse PATH && git commit --include PATH` exited with 128.
+
+**Cause.** `git add` had removed the path from the index, and newer Git refuses an unknown path after `--include`.
+
+**Fix.** After `git add`, the printed commit names no path.
+
+**Test.** `TestAdviceOfAConflictInASparseCloneCanKeepADelete`, which failed only with the newer Git.
