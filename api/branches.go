@@ -74,6 +74,8 @@ type DivergedRef struct {
 	IsRewritten bool `json:"is_rewritten,omitempty"`
 	// BaseRevision is the tip that the push built on. It is "" if the branch was deleted, or created provisionally.
 	BaseRevision string `json:"base_revision,omitempty"`
+	// Scope is the one that the branch had in the pusher's office. It is "" if that is unknown.
+	Scope string `json:"scope,omitempty"`
 	// IsBranchAbsent reports that the branch does not exist at the time of the reply. It is not stored.
 	IsBranchAbsent bool `json:"is_branch_absent,omitempty"`
 }

@@ -32,8 +32,10 @@ type Push struct {
 type BranchUpdate struct {
 	Branch string
 	NewTip oid.ID
-	// ParentScope, unless it is empty, is the scope of a new branch whose fork point it has. A registration or a name pattern outranks it.
+	// ParentScope, unless it is empty, is the scope of a new branch whose fork point it has. A name pattern outranks it.
 	ParentScope string
+	// IsParentScopeInferred reports that a replica chose ParentScope, and not the client. A registration then outranks it.
+	IsParentScopeInferred bool
 }
 
 // Plan holds the writes of an accepted push and the files that it depends on.

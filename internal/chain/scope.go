@@ -78,7 +78,7 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = trunkScope
 	case e.push.Scope != "":
 		plan.Scope = e.push.Scope
-	case isRegistered:
+	case isRegistered && (!joinsParent || update.IsParentScopeInferred):
 		plan.Scope = branch.Scope
 	case joinsParent:
 		plan.Scope = update.ParentScope

@@ -273,3 +273,24 @@ func TestKnownIssueStockPullWithRebaseDropsTheCommitsOfABlockedReplay(t *testing
 	carol.RunGit("pull", "--rebase")
 	carol.expectFile(notes, "one\n2\n3\n4\nfive\n")
 }
+
+func TestBranchSubmittedInACutOffOfficeIgnoresTheRegistrationOfAnEarlierBranchWithItsName(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob := s.joinWithClone("bob", "c")
+	bob.RunGit("switch", "-c", "fix")
+	bob.runCausal("lock", harbor)
+	bob.runCausal("unlock", harbor)
+	bob.Run("sh", "-c", "git switch main && git branch -D fix")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
+	s.cutOffOfficeC(bob)
+	for _, path := range []string{"first.txt", "second.txt"} {
+		bob.CommitFile(path, "fix\n")
+		require.Contains(t, bob.runCausal("submit"), "provisional")
+	}
+
+	s.reconnectOfficeC()
+
+	s.expectReleaseScope("fix")
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "fix"), bob.GetRevision("HEAD"))
+}

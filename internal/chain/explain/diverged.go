@@ -32,15 +32,19 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 			"git switch %[5]s && git merge-base --is-ancestor %.12[6]s HEAD && git rebase --onto %[4]s/%[5]s %.12[6]s"
 	case diverged.IsRewritten, diverged.IsBranchAbsent && diverged.BaseRevision != "":
 		advice = "To keep them, push them to a new branch, which dismisses this:  " +
-			"git fetch %[4]s %[3]s && git push --atomic %[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
+			"git fetch %[4]s %[3]s && git push --atomic %[8]s%[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
 			"Or discard them with git push %[4]s :%[3]s"
 	case diverged.IsBranchAbsent:
-		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && git push %[4]s %.12[6]s:refs/heads/%[5]s\n" +
+		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && git push %[8]s%[4]s %.12[6]s:refs/heads/%[5]s\n" +
 			"If that is refused, follow the refusal. Once the branch has the commits, dismiss this:  git push %[4]s :%[3]s"
 	case strings.HasSuffix(diverged.Cause, supersededCauseSuffix):
 		advice = "If the amend replaces this whole push, discard it:  git push %[4]s :%[3]s\nOtherwise keep both versions. " + advice
 	}
+	scopeOption := ""
+	if diverged.Scope != "" {
+		scopeOption = "-o " + QuotePaths(api.PushOptionScope+"="+diverged.Scope) + " "
+	}
 	return fmt.Sprintf("Your provisional push to %[1]s diverged and is not on the branch. %[2]s\nIts commits are kept at %[3]s\n"+advice,
 		FormatName(diverged.Branch), diverged.Cause, diverged.Ref, QuotePaths(remoteName), QuotePaths(diverged.Branch),
-		diverged.Revision, diverged.BaseRevision)
+		diverged.Revision, diverged.BaseRevision, scopeOption)
 }

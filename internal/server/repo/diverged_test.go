@@ -375,3 +375,52 @@ func TestSubmitOfAFileInAMovedDirectoryIsRefused(t *testing.T) {
 	require.Empty(t, alice.RunGit("ls-files", "Source"))
 	requireContent(t, alice, "Code/new.txt", "new\n")
 }
+
+func TestNewBranchForADivergedPushKeepsItsScope(t *testing.T) {
+	t.Parallel()
+	for name, isCreatedProvisionally := range map[string]bool{"deleted": false, "created in another scope": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startPartitionableCluster(t)
+			repository, _ := seedRepository(cluster)
+			alice := repository.Clone("alice", "a")
+			alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+			majorityRefspec := "HEAD:refs/heads/fix"
+			if !isCreatedProvisionally {
+				alice.RunGit("push", "-o", "scope=release", "origin", majorityRefspec)
+				majorityRefspec = ":fix"
+			}
+			bob := repository.Clone("bob", "c")
+			cutOffReplicaC(cluster)
+			commit := bob.CommitFile("fix.txt", "fix\n")
+			pushProvisionally(t, bob, "-o", "parent-scope=release", "HEAD:refs/heads/fix")
+			alice.RunGit("push", "origin", majorityRefspec)
+			healAndWaitForEmptyJournal(t, cluster)
+
+			bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])
+
+			branch, _, err := repository.NewClient("admin", "c").GetBranch(t.Context(), "fix-"+commit[:7])
+			require.NoError(t, err)
+			require.Equal(t, "release", branch.Scope)
+		})
+	}
+}
+
+func TestCreationWithoutCommitsDivergesIfAnotherScopeHasTakenItsName(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice := repository.Clone("alice", "a")
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+	bob := repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	pushProvisionally(t, bob, "-o", "parent-scope=release", "HEAD:refs/heads/fix")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/fix")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	diverged, _, err := repository.NewClient("admin", "c").ListDiverged(t.Context(), "bob")
+	require.NoError(t, err)
+	require.Len(t, diverged, 1)
+	require.Equal(t, "fix", diverged[0].Branch)
+}

@@ -202,10 +202,11 @@ func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.U
 		if err := h.checkProvisionalUpdate(command, provisionalTips); err != nil {
 			return nil, err
 		}
+		branch, _ := h.keys.Branch(command.Ref).Get(h.view)
 		// A push in doubt may have committed and been discarded since it began. The replay must see that as a later change.
 		updates[index] = pushjournal.Update{
 			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, SubmittedCommits: attempt.submittedCommits,
-			Authorships: attempt.authorships, SubmittedParents: attempt.submittedParents,
+			Authorships: attempt.authorships, SubmittedParents: attempt.submittedParents, BranchScope: branch.Scope,
 			BranchEpoch:     min(h.keys.Branch(command.Ref).GetVersion(h.view), attempt.startSequence),
 			DeletionVersion: min(h.keys.BranchDeletion(command.Ref).GetVersion(h.view), attempt.startSequence),
 		}

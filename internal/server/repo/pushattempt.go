@@ -36,6 +36,8 @@ type pushAttempt struct {
 	authorships                        [][]byte
 	// journaledScopes is set for a replay. It has pushjournal.Update.NewBranchScope by ref name.
 	journaledScopes map[string]string
+	// hasInferredScopes reports that the client did not name journaledScopes.
+	hasInferredScopes bool
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
 	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.
@@ -172,7 +174,7 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 		}
 		push.Updates = append(push.Updates, chain.BranchUpdate{
 			Branch: state.GetBranchName(command.Ref), NewTip: command.New,
-			ParentScope: cmp.Or(p.journaledScopes[command.Ref], p.options.parentScope),
+			ParentScope: cmp.Or(p.journaledScopes[command.Ref], p.options.parentScope), IsParentScopeInferred: p.hasInferredScopes,
 		})
 	}
 	if len(push.Updates) == 0 {

@@ -125,13 +125,17 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		return nil, err
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
-	attempt.journaledScopes = map[string]string{}
+	attempt.journaledScopes, attempt.hasInferredScopes = map[string]string{}, entry.ScopeSequence != 0
 	attempt.hasUncheckedMerges = !entry.IsOverwrite
 	for index, update := range entry.Updates {
 		if !s.isDefaultScopeOutdated(entry, update) {
 			attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
 		}
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
+		// The commits may all be on that branch, and the pusher would then take it for their own.
+		if entry.ScopeSequence == 0 && update.OldTip.IsZero() && !ref.Tip.IsZero() && objects.isInAnotherScope(update) {
+			return nil, refuseRewrittenBranch(update)
+		}
 		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
 		if err == nil {
 			err = objects.recordReplayedSubmit(update, ref.Tip, newTip)
@@ -197,17 +201,29 @@ func (s *session) formatKeptRef(prefix string, entry *pushjournal.Entry, updateI
 
 // isRewritten reports whether the branch was deleted, forced, or created in another scope since update was journaled.
 func (h *history) isRewritten(update pushjournal.Update) bool {
-	refName := string(update.Ref)
-	if update.NewBranchScope != "" {
-		if branch, exists := h.keys.Branch(refName).Get(h.txn); exists && branch.Scope != update.NewBranchScope {
-			if _, isOverridden := h.getScopeOverrideKey(update).Get(h.txn); !isOverridden {
-				return true
-			}
-		}
+	if h.isInAnotherScope(update) {
+		return true
 	}
+	refName := string(update.Ref)
 	// Epoch 0 is a new branch, or one that an earlier journal entry created.
 	isForced := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
 	return isForced || h.keys.BranchDeletion(refName).GetVersion(h.txn) > update.DeletionVersion
+}
+
+// isInAnotherScope reports whether another office has created the branch in a scope other than update.NewBranchScope.
+func (h *history) isInAnotherScope(update pushjournal.Update) bool {
+	if update.NewBranchScope == "" {
+		return false
+	}
+	if branch, exists := h.keys.Branch(string(update.Ref)).Get(h.txn); !exists || branch.Scope == update.NewBranchScope {
+		return false
+	}
+	_, isOverridden := h.getScopeOverrideKey(update).Get(h.txn)
+	return !isOverridden
+}
+
+func refuseRewrittenBranch(update pushjournal.Update) error {
+	return api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(string(update.Ref)))
 }
 
 // buildReplayedTip returns the tip that has the changes of both the branch's tip
@@ -224,8 +240,7 @@ func (h *history) buildReplayedTip(
 	if tip == update.OldTip && !isRewritten {
 		return update.NewTip, false, nil
 	}
-	branch := state.GetBranchName(string(update.Ref))
-	rewritten := api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", branch)
+	rewritten := refuseRewrittenBranch(update)
 	if tip.IsZero() {
 		return oid.Zero, false, rewritten
 	}
@@ -365,6 +380,10 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 		diverged := api.DivergedRef{
 			Ref: name, Revision: update.NewTip.String(), Branch: state.GetBranchName(string(update.Ref)),
 			Author: entry.User, Cause: firstLine, Time: entry.Time, IsRewritten: objects.isRewritten(update),
+		}
+		// The replica may have lacked the scope that makes an inferred default ambiguous.
+		if update.NewBranchScope != chain.DefaultScope || entry.ScopeSequence == 0 {
+			diverged.Scope = cmp.Or(update.NewBranchScope, update.BranchScope)
 		}
 		// A branch that the journal created only shares its name with the existing one.
 		if _, exists := s.keys.Ref(string(update.Ref)).Get(s.txn); exists && !update.OldTip.IsZero() && update.NewBranchScope == "" {

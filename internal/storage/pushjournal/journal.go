@@ -63,6 +63,8 @@ type Update struct {
 	BranchEpoch uint64 `json:"branch_epoch"`
 	// DeletionVersion is the version of the branch's last deletion or forced update that the replica knew of, or 0.
 	DeletionVersion uint64 `json:"deletion_version,omitempty"`
+	// BranchScope is the branch's scope in the replicated state, or "".
+	BranchScope string `json:"branch_scope,omitempty"`
 	// NewBranchScope is the planned scope of a branch that this entry or an earlier one creates, or "".
 	NewBranchScope string `json:"new_branch_scope,omitempty"`
 	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
