@@ -38,6 +38,9 @@ const (
 	CreatedScopePrefix = "Created scope "
 )
 
+// FormatBranchScopePrefix returns what precedes the scope of a branch that the push created, and a period.
+func FormatBranchScopePrefix(branch string) string { return "Branch " + branch + " is in scope " }
+
 // FormatPublishedPrefix returns what precedes the number of files whose edits by
 // author on branch an accepted push has brought to another branch.
 func FormatPublishedPrefix(author, branch string) string {

@@ -49,6 +49,8 @@ type Sender struct {
 	NewBranch string
 	// Parents has the branches that NewBranch descends from, nearest first, separated by spaces.
 	Parents string
+	// Scope is LockRequest.ExpectedScope for a request of Git LFS.
+	Scope string
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
@@ -75,6 +77,9 @@ func (s Sender) Encode() string {
 	if s.NewBranch != "" {
 		values.Set("new", s.NewBranch)
 		values.Set("parents", s.Parents)
+	}
+	if s.Scope != "" {
+		values.Set("scope", s.Scope)
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
@@ -113,7 +118,7 @@ func ParseSender(text string) (Sender, error) {
 	return Sender{
 		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
 		NewBranch: values.Get("new"), Parents: values.Get("parents"), ReplicaMicroseconds: replicaMicroseconds,
-		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
+		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true", Scope: values.Get("scope"),
 	}, nil
 }
 

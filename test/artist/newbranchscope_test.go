@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // pushFixOfRelease creates the branch fix in the scope release. Then main advances, and carol holds harbor there.
@@ -183,6 +184,104 @@ func TestStockUnlockRefusesAnAmbiguousScope(t *testing.T) {
 
 			s.expectLocks(harbor + ":bob")
 			s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
+		})
+	}
+}
+
+// reuseNameOfReleaseBranch returns bob's clone, on a branch fix of the scope release that connectCommand has connected to the
+// server's. That one is then deleted, and carol pushes her own fix in the scope default. alice holds harbor in the release.
+func (s *studio) reuseNameOfReleaseBranch(connectCommand string) artist {
+	alice, carol := s.joinWithClone("alice", "a"), s.joinWithClone("carol", "a")
+	alice.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release")
+	alice.submitTextFile("release.txt")
+	alice.runCausal("lock", harbor)
+	bob := s.joinWithClone("bob", "a")
+	bob.Run("sh", "-c", "git switch release && git switch -c fix && "+connectCommand)
+	carol.Run("sh", "-c", "git push origin --delete fix && git switch -c fix")
+	carol.submitTextFile("carol.txt")
+	return bob
+}
+
+func TestPushedBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
+	t.Parallel()
+	const checkout = "git push origin fix && git switch main && git branch -D fix && git switch fix && "
+	for name, command := range map[string]string{
+		"submit":              "git causal submit",
+		"stock push":          "git push -u origin fix",
+		"no upstream":         "git push origin fix",
+		"checkout and status": checkout + "git causal status",
+		"checkout and lock":   checkout + "git causal lock " + docks + " && git causal unlock " + docks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.reuseNameOfReleaseBranch(command)
+			bob.CommitFile("bob.txt", "bob\n")
+
+			bob.RunExpectingFailure("git causal lock", "git", "lfs", "lock", harbor)
+			bob.expectRefusal(exitUsage, "lock", harbor)
+			require.Contains(t, bob.runCausal("status"), "in scope release")
+			bob.runCure(bob.expectRefusal(exitUsage, "submit"))
+
+			bob.expectRefusal(exitHeld, "lock", harbor)
+			require.Contains(t, bob.runCausal("submit"), "Branch fix-bob is in scope release")
+			s.expectLocks(harbor + ":alice")
+			bob.RunGit("fetch")
+			require.Equal(t, "bob", bob.RunGit("show", "origin/fix-bob:bob.txt"))
+			require.NotContains(t, bob.RunGit("ls-tree", "origin/fix"), "release.txt")
+		})
+	}
+}
+
+func TestLocalBranchChangesItsScopeOnlyWithItsOrigin(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ command, expectedScope string }{
+		"new checkout":           {"git switch main && git branch -D fix && git switch fix", "default"},
+		"reset to pushed branch": {"git reset --hard origin/fix", "default"},
+		"reset to other trunk":   {"git switch -C fix origin/main", "default"},
+		"advised upstream":       {"git branch --set-upstream-to=origin/fix && git config --unset branch.fix.causalscope", "default"},
+		"child of pushed branch": {"git switch --no-track -c child origin/fix", "default"},
+		"child of reset branch":  {"git reset --hard origin/fix && git switch -c child", "default"},
+		"child of local branch":  {"git switch -c child", "release"},
+		"renamed":                {"git branch --move renamed", "release"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.reuseNameOfReleaseBranch("git causal submit")
+
+			bob.Run("sh", "-c", "git fetch && "+test.command)
+
+			bob.runCausal("lock", docks)
+			locks, _, err := s.NewClient("bob", "a").ListLocks(t.Context(), client.LockFilter{Owner: "bob"})
+			require.NoError(t, err)
+			require.Len(t, locks, 1)
+			require.Equal(t, test.expectedScope, locks[0].Scope)
+		})
+	}
+}
+
+func TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{"submit": "git causal submit", "stock push": "git push -u -o scope=release origin fix"} {
+		t.Run(name, func(t *testing.T) {
+			s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+			bob, carol := s.joinWithClone("bob", "c"), s.joinWithClone("carol", "a")
+			bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
+			bob.CommitFile("bob.txt", "bob\n")
+			s.cutOffOfficeC(bob)
+			carol.RunGit("switch", "-c", "fix")
+			carol.submitTextFile("carol.txt")
+			require.Contains(t, bob.Run("sh", "-c", command+" 2>&1"), "provisional")
+			s.reconnectOfficeC()
+
+			bob.RunExpectingFailure("another branch named fix", "git", "causal", "lock", harbor)
+			bob.RunExpectingFailure("another branch named fix", "git", "causal", "submit")
+
+			bob.Run("sh", "-c", "git branch --move fix-bob && git branch --unset-upstream")
+			bob.runCausal("submit")
+			s.expectReleaseScope("fix-bob")
+			bob.RunGit("fetch")
+			require.Equal(t, "bob", bob.RunGit("show", "origin/fix-bob:bob.txt"))
+			require.NotContains(t, bob.RunGit("ls-tree", "origin/fix"), "bob.txt")
 		})
 	}
 }

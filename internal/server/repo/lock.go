@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base32"
@@ -100,7 +101,7 @@ func evaluateLock(
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		if err := origin.checkSenderScope(paths); err != nil {
+		if err := origin.checkSenderScope(paths, cmp.Or(body.ExpectedScope, request.Sender.Scope)); err != nil {
 			return api.LockList{}, err
 		}
 		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)

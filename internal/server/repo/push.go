@@ -160,13 +160,34 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	}
 	err = s.update(ctx, request, state.RoleWrite, attempt.evaluate)
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
-		return s.pushProvisionally(ctx, request, attempt, err)
+		messages, err := s.pushProvisionally(ctx, request, attempt, err)
+		if err != nil {
+			return nil, err
+		}
+		return append(messages, s.describeProvisionalScopes(request.Repository, push.Commands)...), nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.finishUnlock(ctx, request, attempt)
 	return append(attempt.messages, s.describeStrandedEdits(ctx, request, attempt.plan)...), nil
+}
+
+// describeProvisionalScopes names the scope that the journal has for each branch that commands create.
+func (s *Service) describeProvisionalScopes(repository string, commands []gitproto.Command) (messages []string) {
+	entries := s.listOrderedEntries(repository)
+	for _, command := range commands {
+		if !isBranchCreation(command) || len(messages) == maxScopeMessages {
+			continue
+		}
+		for _, update := range iterateUpdates(entries, command.Ref) {
+			if update.NewBranchScope != "" {
+				messages = append(messages, api.FormatBranchScopePrefix(state.GetBranchName(command.Ref))+update.NewBranchScope+".")
+				break
+			}
+		}
+	}
+	return messages
 }
 
 // receivePack reads the pack into a quarantine. The pack may build on commits

@@ -213,7 +213,7 @@ func describePlan(plan *chain.Plan) []string {
 	}
 	for _, branch := range plan.Branches {
 		if branch.OldTip.IsZero() && !branch.IsTrunk && len(messages) < maxScopeMessages {
-			messages = append(messages, fmt.Sprintf("Branch %s is in scope %s.", branch.Branch, branch.Scope))
+			messages = append(messages, api.FormatBranchScopePrefix(branch.Branch)+branch.Scope+".")
 		}
 	}
 	return append(messages, describeLandedEdits(plan)...)

@@ -103,14 +103,17 @@ func (s *session) getPushedScope(name string) string {
 	return ""
 }
 
-// checkSenderScope refuses to lock paths in another scope than that of the sender's new branch.
-func (w *workingCopy) checkSenderScope(paths []string) error {
-	if w.request.Sender.NewBranch == "" {
-		return nil
-	}
-	scope, isAmbiguous, err := w.findSenderScope(w.rules, w.base)
-	if err != nil || !isAmbiguous && (scope == "" || scope == w.scope) {
-		return err
+// checkSenderScope refuses to lock paths in another scope than that of the sender's new branch,
+// or on a pushed branch that is not in expectedScope, if that is set.
+func (w *workingCopy) checkSenderScope(paths []string, expectedScope string) error {
+	if expectedScope == "" || expectedScope == w.scope || w.getPushedScope(w.branch) == "" {
+		if w.request.Sender.NewBranch == "" {
+			return nil
+		}
+		scope, isAmbiguous, err := w.findSenderScope(w.rules, w.base)
+		if err != nil || !isAmbiguous && (scope == "" || scope == w.scope) {
+			return err
+		}
 	}
 	if !w.isCurrent() {
 		return errNeedsCurrentView

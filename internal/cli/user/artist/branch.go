@@ -56,6 +56,9 @@ func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bo
 		return branch, isStale, err
 	}
 	if isSame, err := s.isCurrentBranch(ctx, branch); err != nil || isSame {
+		if err == nil && !isStale {
+			s.recordScope(ctx, branch)
+		}
 		return branch, isStale, err
 	}
 	parent, _, err := s.findPushedParent(ctx, branch.Name)
@@ -114,15 +117,23 @@ func (s *Session) findRememberedTrunk(ctx context.Context, name string) (string,
 		return "", nil
 	}
 	ledger, err := s.store.ReadLedger()
-	if err != nil || ledger.Scopes[name] == "" {
+	if err != nil {
 		return "", err
+	}
+	return s.findTrunkUnlessReset(ctx, name, cmp.Or(s.workingCopy.GetExpectedScope(name), ledger.Scopes[name]))
+}
+
+// findTrunkUnlessReset returns the trunk of scopeName, or "" if there is none or the local branch name was reset to other history.
+func (s *Session) findTrunkUnlessReset(ctx context.Context, name, scopeName string) (string, error) {
+	if scopeName == "" {
+		return "", nil
 	}
 	if origin, err := s.workingCopy.ReadBranchOrigin(ctx, name); err != nil || origin.IsReset {
 		return "", err
 	}
 	list, _, err := s.server.ListScopes(ctx)
 	for _, scope := range list.Scopes {
-		if scope.Name == ledger.Scopes[name] {
+		if scope.Name == scopeName {
 			return scope.Trunk, err
 		}
 	}
@@ -145,21 +156,61 @@ func (s *Session) findPushedParent(ctx context.Context, name string) (branch api
 			return branch, isStale, err
 		}
 	}
+	localNames := []string{name}
 	for range maxParentDepth {
-		if name, err = s.workingCopy.FindParentBranch(ctx, name); err != nil {
+		origin, err := s.workingCopy.ReadBranchOrigin(ctx, name)
+		if err != nil {
 			return branch, false, err
 		}
-		if name == "" {
+		if name = origin.Parent; name == "" {
 			break
 		}
-		if branch, isStale, err = s.server.GetBranch(ctx, name); !isUnpushedBranch(branch, err) {
+		if !origin.IsParentRemote {
+			localNames = append(localNames, name)
+		}
+		if branch, isStale, err = s.server.GetBranch(ctx, name); isUnpushedBranch(branch, err) {
+			continue
+		}
+		if err != nil {
 			return branch, isStale, err
 		}
+		return s.applyScopeRecord(ctx, localNames, branch, isStale)
 	}
 	// Without a known parent, the branches that contain the fork point decide.
 	branch, isStale, err = s.server.GetBranch(ctx, api.DefaultBranch)
 	branch.Name = ""
-	return branch, isStale, err
+	if err != nil {
+		return branch, isStale, err
+	}
+	return s.applyScopeRecord(ctx, localNames, branch, isStale)
+}
+
+// applyScopeRecord returns parent, unless the first scope record of localNames has another scope, whose trunk it then
+// returns. parent was found by a name, which a branch of another scope may have taken.
+func (s *Session) applyScopeRecord(ctx context.Context, localNames []string, parent api.Branch, isStale bool) (api.Branch, bool, error) {
+	for _, name := range localNames {
+		scope := s.workingCopy.GetScopeRecord(name).Scope
+		if scope == "" {
+			continue
+		}
+		if scope == parent.Scope {
+			break
+		}
+		if name == parent.Name {
+			if isReset, err := s.isResetToPushedBranch(ctx, parent); err != nil || isReset {
+				return parent, isStale, err
+			}
+		}
+		trunk, err := s.findTrunkUnlessReset(ctx, name, scope)
+		if err != nil || trunk == "" {
+			return parent, isStale, err
+		}
+		if branch, isTrunkStale, err := s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
+			return branch, isTrunkStale, err
+		}
+		break
+	}
+	return parent, isStale, nil
 }
 
 // isUnpushedBranch reports whether the result of GetBranch is an unknown branch or only a registration.
@@ -174,7 +225,10 @@ func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
 		return branch, err
 	}
 	if branch.Name == s.workingCopy.Branch {
-		return branch, s.refuseNameCollision(ctx, branch)
+		if err = s.refuseNameCollision(ctx, branch); err == nil && !isStale {
+			s.recordScope(ctx, branch)
+		}
+		return branch, err
 	}
 	if isStale { // A stale replica may lack the real parent, and another one can be in the wrong scope.
 		return branch, errStale
@@ -183,6 +237,13 @@ func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
 		s.reportScope(branch)
 	}
 	return branch, err
+}
+
+// recordScope stores the scope of branch, which isCurrentBranch has accepted, unless it is only registered.
+func (s *Session) recordScope(ctx context.Context, branch api.Branch) {
+	if branch.Tip != "" {
+		s.workingCopy.RecordScope(ctx, branch.Name, branch.Scope)
+	}
 }
 
 func (s *Session) reportScope(branch api.Branch) {

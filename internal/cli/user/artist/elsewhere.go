@@ -22,6 +22,9 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
 	sender.ReplicaMicroseconds = origin.ReplicaMicroseconds.Load()
 	sender.Upstream = cmp.Or(workingCopy.GetUpstream(workingCopy.Branch), workingCopy.Branch)
+	if sender.Upstream == workingCopy.Branch {
+		sender.Scope = workingCopy.GetExpectedScope(workingCopy.Branch)
+	}
 	var err error
 	if sender.NewBranch, sender.Parents, err = describeNewBranch(ctx, workingCopy); err != nil {
 		return sender, err
@@ -31,7 +34,7 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	}
 	pushedTip, err := workingCopy.ResolveCommit(ctx, workingCopy.GetTrackingRef(workingCopy.Branch))
 	if !pushedTip.IsZero() {
-		sender.Branch = workingCopy.Branch
+		sender.Branch, sender.Scope = workingCopy.Branch, workingCopy.GetExpectedScope(workingCopy.Branch)
 	}
 	return sender, err
 }

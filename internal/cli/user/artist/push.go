@@ -76,7 +76,7 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 			notices = append(notices, message)
 		}
 	}
-	s.recordAcceptedPush(request, result, revision)
+	s.recordAcceptedPush(ctx, request, result, revision)
 	s.notifyInfo(notices...)
 	return revision, nil
 }

@@ -42,17 +42,32 @@ func reportRecordFailure(reporter Reporter, err error) {
 }
 
 // recordAcceptedPush records request, which the server has accepted as revision.
-func (s *Session) recordAcceptedPush(request workcopy.PushRequest, result workcopy.PushResult, revision oid.ID) {
+func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult, revision oid.ID) {
 	report := remote.PushReport{Options: request.Options, Messages: result.Messages}
+	if branch, isBranch := strings.CutPrefix(request.Ref, api.BranchRefPrefix); isBranch && branch == s.workingCopy.Branch {
+		s.workingCopy.RecordScope(ctx, branch, report.FindNewBranchScope(branch))
+	} else {
+		recordNewBranchScope(ctx, s.workingCopy, report, request.Ref, request.Commit.String())
+	}
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
 		recordUpdates(s.store, s.reporter, report, lockview.RefUpdate{Ref: request.Ref, NewTip: revision, RemovedTip: request.ReplacedTip})
 	}
 }
 
-// recordStockPush records the refs that a majority has accepted in a push to the remote named remoteName.
+// recordNewBranchScope stores the scope of ref, if the push of report has created it from source, the tip of the local branch of that name.
+func recordNewBranchScope(ctx context.Context, workingCopy *workcopy.Copy, report remote.PushReport, ref, source string) {
+	branch, isBranch := strings.CutPrefix(ref, api.BranchRefPrefix)
+	if scope := report.FindNewBranchScope(branch); isBranch && scope != "" {
+		if tip, _ := workingCopy.ResolveCommit(ctx, ref); tip.String() == source {
+			workingCopy.RecordScope(ctx, branch, scope)
+		}
+	}
+}
+
+// recordStockPush records the scopes of new branches, and the refs that a majority has accepted, in a push to the remote named remoteName.
 func recordStockPush(ctx context.Context, remoteName string, report remote.PushReport, reporter Reporter) {
-	if len(report.Accepted) == 0 || report.IsProvisional() {
+	if len(report.Accepted) == 0 {
 		return
 	}
 	ctx = context.WithoutCancel(ctx) // The push has been accepted, so an interrupt must not skip its record.
@@ -62,6 +77,12 @@ func recordStockPush(ctx context.Context, remoteName string, report remote.PushR
 	}
 	defer workingCopy.Close()
 	if workingCopy.Remote != remoteName {
+		return
+	}
+	for _, accepted := range report.Accepted {
+		recordNewBranchScope(ctx, workingCopy, report, accepted.Ref, accepted.Source)
+	}
+	if report.IsProvisional() {
 		return
 	}
 	var updates []lockview.RefUpdate

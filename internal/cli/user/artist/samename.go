@@ -23,15 +23,56 @@ func (s *Session) refuseNameCollision(ctx context.Context, pushed api.Branch) er
 	if pushed.Scope != "" {
 		summary += ", in scope " + explain.FormatName(pushed.Scope)
 	}
-	return refuse(CodeUsage,
-		summary+". Yours was not created from it. Choose, then repeat the command.",
-		"Give yours another name:  "+shellescape.QuoteCommand([]string{"git", "branch", "--move", name + "-" + s.credentials.GetAccountName()}),
-		"Or let your next submit add your branch's commits to that one:  "+shellescape.QuoteCommand([]string{"git", "fetch", remoteName, name})+
-			" && "+shellescape.QuoteCommand([]string{"git", "branch", "--set-upstream-to=" + remoteName + "/" + name}))
+	difference := "Yours was not created from it."
+	renameCommand := shellescape.QuoteCommand([]string{"git", "branch", "--move", name + "-" + s.credentials.GetAccountName()})
+	connectCommand := shellescape.QuoteCommand([]string{"git", "fetch", remoteName, name}) +
+		" && " + shellescape.QuoteCommand([]string{"git", "branch", "--set-upstream-to=" + remoteName + "/" + name})
+	if s.hasOtherScope(pushed) {
+		difference = "Yours is in scope " + explain.FormatName(s.workingCopy.GetExpectedScope(name)) + "."
+		connectCommand += " && " + shellescape.QuoteCommand([]string{"git", "config", "--unset", workcopy.FormatScopeKey(name)})
+		if s.workingCopy.GetUpstream(name) == name {
+			renameCommand += " && git branch --unset-upstream"
+		}
+	}
+	return refuse(CodeUsage, summary+". "+difference+" Choose, then repeat the command.",
+		"Give yours another name:  "+renameCommand,
+		"Or let your next submit add your branch's commits to that one:  "+connectCommand)
 }
 
-// isCurrentBranch reports false only if the reflog shows another origin, and nothing has connected the two branches since.
+// hasOtherScope reports that the local branch was connected to a pushed branch of another scope. No branch changes
+// its scope, so pushed has only taken that one's name.
+func (s *Session) hasOtherScope(pushed api.Branch) bool {
+	expectedScope := s.workingCopy.GetExpectedScope(pushed.Name)
+	return pushed.Tip != "" && pushed.Scope != "" && expectedScope != "" && expectedScope != pushed.Scope
+}
+
+// isResetToPushedBranch reports whether the newest reset of the local branch was to its remote-tracking ref, at a commit of pushed.
+func (s *Session) isResetToPushedBranch(ctx context.Context, pushed api.Branch) (bool, error) {
+	target, err := s.workingCopy.FindResetToTrackingRef(ctx, pushed.Name)
+	if err != nil || target.IsZero() {
+		return false, err
+	}
+	tip, err := s.fetchBranch(ctx, pushed)
+	if err != nil {
+		return false, err
+	}
+	return s.workingCopy.IsAncestor(ctx, target, tip)
+}
+
+// isCurrentBranch reports false if the local branch is in another scope than pushed. Otherwise it does
+// so only if the reflog shows another origin, and nothing has connected the two branches since.
 func (s *Session) isCurrentBranch(ctx context.Context, pushed api.Branch) (bool, error) {
+	if s.hasOtherScope(pushed) {
+		if isReset, err := s.isResetToPushedBranch(ctx, pushed); err != nil || isReset {
+			return isReset, err
+		}
+		if origin, err := s.workingCopy.ReadBranchOrigin(ctx, pushed.Name); err != nil || !origin.IsReset {
+			return false, err
+		}
+		if parent, _, err := s.findPushedParent(ctx, pushed.Name); err != nil || parent.Scope != pushed.Scope {
+			return false, err
+		}
+	}
 	if pushed.Tip == "" || s.workingCopy.GetUpstream(pushed.Name) == pushed.Name {
 		return true, nil
 	}

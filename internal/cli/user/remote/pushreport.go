@@ -104,6 +104,15 @@ func (r PushReport) GetScope(branch string) (scope string, isCreated bool) {
 	return scope, false
 }
 
+// FindNewBranchScope returns the scope that the server has named for branch, or "" if the push did not create it.
+func (r PushReport) FindNewBranchScope(branch string) string {
+	if scope, isCreated := r.GetScope(branch); isCreated {
+		return scope
+	}
+	scope, _ := findSuffix(r.Messages, api.FormatBranchScopePrefix(branch))
+	return strings.TrimSuffix(scope, ".")
+}
+
 // findSuffix returns the rest of the first of lines that starts with prefix.
 func findSuffix(lines []string, prefix string) (suffix string, isFound bool) {
 	for _, line := range lines {

@@ -17,6 +17,8 @@ import (
 type BranchOrigin struct {
 	// Parent is the branch that it was created from, or "". It may also be the name of a tag or a commit.
 	Parent string
+	// IsParentRemote reports that Parent stands for a remote-tracking ref.
+	IsParentRemote bool
 	// StartCommit is zero if the reflog does not have the creation.
 	StartCommit oid.ID
 	// IsReset reports that the name had another history before, which its upstream may still describe.
@@ -94,7 +96,7 @@ func (c *Copy) ReadBranchOrigin(ctx context.Context, branch string) (BranchOrigi
 	}
 	origin, err := c.findNewestCreation(ctx, branch)
 	if upstream := c.GetUpstream(branch); upstream != "" && upstream != branch && !origin.IsReset {
-		origin.Parent = upstream
+		origin.Parent, origin.IsParentRemote = upstream, true
 	}
 	return origin, err
 }
@@ -130,6 +132,7 @@ func (c *Copy) parseCreation(ctx context.Context, branch string, entry reflogEnt
 		return BranchOrigin{}, nil
 	}
 	origin := BranchOrigin{Parent: c.TrimBranchPrefix(match[2]), StartCommit: entry.commit, IsReset: match[1] != "branch: Created from"}
+	origin.IsParentRemote = origin.Parent != strings.TrimPrefix(match[2], "refs/heads/")
 	if match[1] == "reset: moving to" {
 		// Most resets stay in the branch's history, so only one to the tip of a pushed branch counts.
 		if isPushed, err := c.HasTrackingRef(ctx, origin.Parent); err != nil || !isPushed {
