@@ -28,7 +28,7 @@ func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refus
 // RefuseWaitCycle refuses a wait for requestedLock, whose holder waits for the caller's ownLock.
 func RefuseWaitCycle(requestedLock, ownLock *api.Lock) *api.Refusal {
 	return api.Refusef(api.CodeConflict, "%s holds %s and is waiting, directly or through other holders, for %s, which you hold.\n"+
-		"Both waits would last forever, so you were not queued.\n"+
+		"Both waits would last forever, so you are not in the queue.\n"+
 		"Submit your edit of that file, or release it, and then wait again:  git causal unlock %s",
 		requestedLock.Owner.Name, FormatName(requestedLock.Path), FormatName(ownLock.Path), quotePath(ownLock.Path))
 }

@@ -63,10 +63,8 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	if err != nil || body.Leave || ctx.Err() != nil {
 		return api.QueueReply{}, err
 	}
-	if !isRenewal {
-		if err := s.leaveWaitCycle(ctx, request, files); err != nil {
-			return api.QueueReply{}, err
-		}
+	if err := s.leaveWaitCycle(ctx, request, files, isRenewal); err != nil {
+		return api.QueueReply{}, err
 	}
 	reply, err := s.waitForTurn(ctx, request, files)
 	if ctx.Err() != nil {

@@ -122,3 +122,22 @@ func TestQueueOfSingleFileWaitsNeedsNoScanOfOtherQueues(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestRenewalOfTheLatestWaitInACycleIsRefused(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	renewWait := func(user, path string) error {
+		_, err := replica.WaitInQueue(t.Context(), newSingleRequest(user), api.QueueRequest{Branch: "main", Paths: []string{path}})
+		return err
+	}
+	require.NoError(t, replica.lockOnMain("alice", "harbor"))
+	replica.pollQueues("bob", "dock")
+	replica.pollQueues("alice", "dock")
+	replica.pollQueues("bob", "harbor")
+	require.NoError(t, replica.lockOnMain("bob", "dock"), "the grant closes the cycle")
+
+	require.NoError(t, renewWait("alice", "dock"), "the earlier wait keeps its position")
+	require.ErrorContains(t, renewWait("bob", "harbor"), "git causal unlock dock")
+
+	require.NoError(t, renewWait("alice", "dock"))
+}

@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -79,7 +80,8 @@ func (s *session) isWaitingForAll(files []state.FileID, now time.Time) bool {
 }
 
 // checkWaitCycle refuses a wait for files if the holder of one waits, directly or through other holders, for a lock of the caller.
-func (s *session) checkWaitCycle(files []state.FileID, now time.Time) error {
+// A renewal ignores the waits with later tickets, so that only the latest wait of a cycle is refused.
+func (s *session) checkWaitCycle(files []state.FileID, now time.Time, isRenewal bool) error {
 	// step is a lock that the caller waits for, through the holder of requestedLock.
 	type step struct{ requestedLock, lock *api.Lock }
 	getLock := func(id state.FileID) *api.Lock {
@@ -99,10 +101,18 @@ func (s *session) checkWaitCycle(files []state.FileID, now time.Time) error {
 		id     state.FileID
 		waiter state.Waiter
 	}
+	lastTicket := uint64(math.MaxUint64)
+	if waiters := s.listLiveWaiters(files[0], now); isRenewal {
+		if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
+			lastTicket = waiters[index].Ticket
+		}
+	}
 	entriesByUser := map[string][]queueEntry{}
 	for id, queue := range s.view.ScanQueues(s.request.Repository, files[0].Scope) {
 		for _, waiter := range queue.Waiters {
-			entriesByUser[waiter.User] = append(entriesByUser[waiter.User], queueEntry{id, waiter})
+			if waiter.Ticket <= lastTicket {
+				entriesByUser[waiter.User] = append(entriesByUser[waiter.User], queueEntry{id, waiter})
+			}
 		}
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
@@ -121,11 +131,11 @@ func (s *session) checkWaitCycle(files []state.FileID, now time.Time) error {
 	return nil
 }
 
-// leaveWaitCycle ends a new wait that closes a cycle, and returns its refusal. It runs after the commit of the
-// entries, so the later of two concurrent waits sees the earlier.
-func (s *Service) leaveWaitCycle(ctx context.Context, request Request, files []state.FileID) error {
+// leaveWaitCycle ends a wait that closes a cycle, and returns its refusal. It runs after the commit of the entries, so the later
+// of two concurrent waits sees the earlier. A renewal needs it too: a grant can close a cycle, and a first poll can fail before it.
+func (s *Service) leaveWaitCycle(ctx context.Context, request Request, files []state.FileID, isRenewal bool) error {
 	refusal := s.database.Read(func(view *state.View) error {
-		return s.newSession(ctx, request, view).checkWaitCycle(files, time.Now())
+		return s.newSession(ctx, request, view).checkWaitCycle(files, time.Now(), isRenewal)
 	})
 	if refusal == nil {
 		return nil
