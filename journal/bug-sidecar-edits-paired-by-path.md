@@ -17,8 +17,11 @@ The base is the newest version that both sides have had. A GUID that exists nowh
 
 **Rejected.** Another case in the server's `decideSidecars` for each row: it cannot merge lines, so each would have been a conflict.
 
-**Failed attempt.** Skipping every file that was merged from a better base left the last row open where the conflict came from a revert.
+**Failed attempts.** Skipping every file that was merged from a better base left the last row open where the conflict came from a revert. A second tester broke the first version twice:
+
+- After a swap, equal edits of both sidecars were lost. Each destination already had the right content, so it was not recorded, and was then reset as the other edit's source.
+- A sidecar that was edited in place counted as a destination, and received the edit of a copy with the same GUID.
 
 **Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed.
 
-**Tests.** `TestSidecarEditFollowsItsGUID`, `TestSidecarEditConflictsAtTheNewPathOfItsGUID`, `TestSidecarWithARegeneratedGUIDConflictsAsText`, `TestSidecarEditOfASquashedAssetFollowsALaterMove`.
+**Tests.** Those of `test/artist/movedsidecar_test.go`.

@@ -148,3 +148,43 @@ func TestAdviceOfAConflictInASparseCloneCanKeepADelete(t *testing.T) {
 	require.Equal(t, s.getTip("props"), bob.GetRevision("HEAD^2"))
 	require.Empty(t, bob.RunGit("ls-tree", "HEAD", notes))
 }
+
+func TestEqualEditsOfTwoSidecarsSurviveASwapOfTheirAssets(t *testing.T) {
+	const docksMeta = docks + ".meta"
+	s, alice, bob := joinWithSettings(t)
+	alice.CommitFile(docksMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob.RunGit("pull")
+	bob.CommitFile(docksMeta, formatSettings(otherGUID, 0, 32))
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.runCausal("lock", harbor, docks)
+		for _, suffix := range []string{"", ".meta"} {
+			harborContent := alice.ReadFile(harbor + suffix)
+			alice.WriteFile(harbor+suffix, alice.ReadFile(docks+suffix))
+			alice.WriteFile(docks+suffix, harborContent)
+		}
+	})
+
+	bob.runCausal("submit")
+
+	s.expectPushed("main", docksMeta, formatSettings(harborGUID, 0, 32))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
+}
+
+func TestSidecarEditOfACopyStaysWithItWhenItGetsItsOwnGUID(t *testing.T) {
+	const docksMeta = docks + ".meta"
+	s, alice, bob := joinWithSettings(t)
+	alice.CommitFile(docksMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob.RunGit("pull")
+	originalSettings := "first: 1\n" + formatSettings(harborGUID, 0, 1024)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+		alice.WriteFile(docksMeta, originalSettings)
+	})
+
+	bob.runCausal("submit")
+
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
+	s.expectPushed("main", docksMeta, originalSettings)
+}

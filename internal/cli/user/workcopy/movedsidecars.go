@@ -53,7 +53,8 @@ type sidecarMerger struct {
 	versionsBySide map[oid.ID]map[string]*sidecarVersions
 	// sources are the paths that an edit must leave, and results those that receive one.
 	sources, results []File
-	conflicts        []string
+	// destinations are the paths that have a moved edit, in results or by Git's own merge.
+	destinations, conflicts []string
 }
 
 type sidecarVersions struct{ removed, added []File }
@@ -73,9 +74,8 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 	for index := 0; index < len(edits) && err == nil; index++ {
 		err = m.mergeEdit(ctx, edits[index])
 	}
-	sources := slices.DeleteFunc(m.sources, func(source File) bool {
-		return slices.ContainsFunc(m.results, func(result File) bool { return result.Path == source.Path })
-	})
+	isDestination := MatchFiles(m.destinations)
+	sources := slices.DeleteFunc(m.sources, func(source File) bool { return isDestination(source.Path) })
 	return SidecarCorrection{Files: append(sources, m.results...), Conflicts: m.conflicts}, err
 }
 
@@ -140,7 +140,7 @@ func (m *sidecarMerger) listDisplacedEdits(ctx context.Context) ([]displacedEdit
 	return slices.DeleteFunc(edits, func(edit displacedEdit) bool { return isUnmergeable[edit.edited.Path] }), err
 }
 
-// findVersions returns the sidecars with guid that side has replaced and written.
+// findVersions returns the sidecars with guid that side has removed from their paths, and those that it has put at other ones.
 func (m *sidecarMerger) findVersions(ctx context.Context, side oid.ID, guid string) (sidecarVersions, error) {
 	if m.versionsBySide[side] == nil {
 		changes, err := m.listChanges(ctx, side)
@@ -155,13 +155,13 @@ func (m *sidecarMerger) findVersions(ctx context.Context, side oid.ID, guid stri
 			return sidecarVersions{}, err
 		}
 		versionsByGUID := map[string]*sidecarVersions{}
-		for index, file := range files {
-			guid := m.ReadGUID(ctx, file)
-			versions := cmp.Or(versionsByGUID[guid], &sidecarVersions{})
-			if versionsByGUID[guid] = versions; index%2 == 0 {
-				versions.removed = append(versions.removed, file)
-			} else {
-				versions.added = append(versions.added, file)
+		getVersions := func(guid string) *sidecarVersions {
+			versionsByGUID[guid] = cmp.Or(versionsByGUID[guid], &sidecarVersions{})
+			return versionsByGUID[guid]
+		}
+		for _, change := range changes {
+			if before, after := getVersions(m.ReadGUID(ctx, change.Old)), getVersions(m.ReadGUID(ctx, change.New)); before != after {
+				before.removed, after.added = append(before.removed, change.Old), append(after.added, change.New)
 			}
 		}
 		m.versionsBySide[side] = versionsByGUID
@@ -182,7 +182,10 @@ func (m *sidecarMerger) mergeEdit(ctx context.Context, edit displacedEdit) error
 	if len(destinations) == 0 {
 		return m.mergeReplacedGUID(ctx, edit, result)
 	}
-	// A copy of an asset can repeat its GUID. Any destination that has received something counts.
+	// A copy of an asset can repeat its GUID. Git's result stands if it may have paired those.
+	if len(versions.removed) > 1 {
+		return nil
+	}
 	for _, destination := range destinations {
 		if current, err := m.LookUpInTree(m.Tree, destination.Path); err != nil || current != destination && len(destinations) > 1 {
 			return err
@@ -259,6 +262,7 @@ func (m *sidecarMerger) mergeVersionsAt(ctx context.Context, edit displacedEdit,
 	case merged != current || m.isConflict(moved.Path):
 		m.results = append(m.results, merged)
 	}
+	m.destinations = append(m.destinations, moved.Path)
 	return true, nil
 }
 
