@@ -155,7 +155,8 @@ func TestEqualEditsOfTwoSidecarsSurviveASwapOfTheirAssets(t *testing.T) {
 	alice.CommitFile(docksMeta, formatSettings(otherGUID, 0, 1024))
 	alice.runCausal("submit")
 	bob.RunGit("pull")
-	bob.CommitFile(docksMeta, formatSettings(otherGUID, 0, 32))
+	bob.WriteFile(docksMeta, formatSettings(otherGUID, 0, 32))
+	bob.RunGit("add", docksMeta) // Both edits must be in one commit.
 	combineWithSetting("setting last", alice, bob, func() {
 		alice.runCausal("lock", harbor, docks)
 		for _, suffix := range []string{"", ".meta"} {
