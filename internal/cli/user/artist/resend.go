@@ -78,6 +78,11 @@ func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResu
 	if err := requireCurrent(isStale, err); err != nil {
 		return r.result, err
 	}
+	if options.IncludesOthers {
+		if err := r.unarchiveOmittedWork(ctx); err != nil {
+			return r.result, err
+		}
+	}
 	missing, _, err := s.findMissingWork(ctx)
 	if err != nil {
 		return r.result, err
@@ -139,10 +144,15 @@ func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 	maps.DeleteFunc(r.hasUnsentWork, func(ref string, _ bool) bool { return isDeferred[ref] })
 	clear(r.replacements)
 	firstError = cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !r.hasUnsentWork[ref] }))
-	if firstError != nil || len(r.record.LostCommits)+len(r.record.LandedCommits) == 0 {
+	if firstError != nil || len(r.record.LostCommits)+len(r.record.LandedCommits)+len(r.record.Omissions) == 0 {
 		return firstError
 	}
-	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.LostCommits, record.LandedCommits = nil, nil })
+	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+		record.LostCommits, record.LandedCommits = nil, nil
+		if r.options.IncludesOthers || r.options.Discards {
+			record.Omissions = nil
+		}
+	})
 }
 
 func (r *resender) resendWork(ctx context.Context, work missingWork) error {
@@ -162,6 +172,9 @@ func (r *resender) resendWork(ctx context.Context, work missingWork) error {
 		return err
 	}
 	if err := r.rebuildFollowers(ctx, branch, work, tip, result.pendingCommits); err != nil {
+		return err
+	}
+	if err := r.recordOmission(work, result.pendingCommits); err != nil {
 		return err
 	}
 	if result.ArchivedRef, err = archiveKeptRef(ctx, r.workingCopy.Git, work.KeptRef); err == nil {
@@ -233,6 +246,7 @@ func (r *resender) selectResentCommits(
 	if err := work.classifyCommits(ctx, r.workingCopy, tip); err != nil {
 		return nil, nil, err
 	}
+	r.excludeResentCommits(work)
 	if err := r.prefetchLandedBlobs(ctx, work); err != nil {
 		return nil, nil, err
 	}

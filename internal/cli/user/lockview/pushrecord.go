@@ -30,6 +30,16 @@ type PushRecord struct {
 	LostCommits []oid.ID `json:"lost_commits,omitempty"`
 	// LandedCommits has, by branch, the missing commits of other users that this clone brought from another branch.
 	LandedCommits map[string][]oid.ID `json:"landed_commits,omitempty"`
+	// Omissions are left for a resend that includes other users' commits.
+	Omissions []Omission `json:"omissions,omitempty"`
+}
+
+// Omission lists the missing ancestors of Tip that a resend to Branch omitted in Epoch.
+type Omission struct {
+	Epoch   string   `json:"epoch"`
+	Branch  string   `json:"branch"`
+	Tip     oid.ID   `json:"tip"`
+	Commits []oid.ID `json:"commits"`
 }
 
 // RefUpdate is the push of one ref.
