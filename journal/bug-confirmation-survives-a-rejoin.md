@@ -12,6 +12,8 @@ in which it was unreachable. A copy counts only while the id is the same, so not
 **Dropped on paper.** The member id stays when only an object directory is replaced. Repeating the announcement leaves the time until it arrives.
 
 **What remains.** A store that is rolled back under a running replica is reported only by the announcement, unless the link fails too.
+A shared bucket that was rolled back between `git lfs push` and `git push --no-verify` lost the object, and the push was acknowledged. That is the documented limit of
+one store: the same rollback just after the push loses it too. `verify` and `backup` named the object, `git causal prune` kept it, and `git lfs push --all` restored it.
 
 **Cost.** One more round trip in a push, if a holder has restarted or was unreachable since the upload.
 

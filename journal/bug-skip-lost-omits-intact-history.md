@@ -12,7 +12,9 @@ The commits come from the snapshot's state, so a restore of an older snapshot ga
 **Dropped on paper.** Retired tips would need a new kind of line in the advertisement. Rewinding the branch, as `recover` does, would give up
 the lost commits although a clone has them.
 
-**What remains.** The clone still needs every object of the lost commits. History that only a tag or another ref outside `refs/heads` reached
-is in no scope, and is not copied.
+**What remains.** The clone still needs every object of the lost commits.
+
+**A wrong guess.** History that only a tag reached is in no scope, so it seemed not to be copied. But an earlier pack has it only through an earlier ref, whose tip is
+still a root, if only a retired one. With a lost tag above a moved tag, a deleted tag and a deleted branch, the advised push from a `git causal clone` succeeded, and `verify` passed.
 
 **Test.** `TestPartialCloneUploadsALostTipOnTopOfTheIntactHistory` in `test/e2e`.
