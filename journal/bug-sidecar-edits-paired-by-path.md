@@ -17,10 +17,17 @@ The base is the newest version that both sides have had. A GUID that exists nowh
 
 **Rejected.** Another case in the server's `decideSidecars` for each row: it cannot merge lines, so each would have been a conflict.
 
-**Failed attempts.** Skipping every file that was merged from a better base left the last row open where the conflict came from a revert. A second tester broke the first version twice:
+**Failed attempts.** Skipping every file that was merged from a better base left the last row open where the conflict came from a revert. A second tester found these in the first version:
 
 - After a swap, equal edits of both sidecars were lost. Each destination already had the right content, so it was not recorded, and was then reset as the other edit's source.
 - A sidecar that was edited in place counted as a destination, and received the edit of a copy with the same GUID.
+- After a squash, the source counted as decided, so the branch's next setting was still lost if the path was reused.
+- The plan overrode the client's conflict for a revert at the new path of a moved sidecar.
+- The sidecar of a new script or directory, which the plan never resets, kept the edit of a deleted one.
+- A move of 1,000 edited sidecars started 8,051 Git processes. A pure move that Git has merged is now skipped, and the same submit starts 63.
+- A stock `git pull` was not checked. After setup, its merge now stops and advises `git causal merge`.
+
+**Open.** A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook.
 
 **Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed.
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -188,4 +190,94 @@ func TestSidecarEditOfACopyStaysWithItWhenItGetsItsOwnGUID(t *testing.T) {
 
 	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
 	s.expectPushed("main", docksMeta, originalSettings)
+}
+
+// squashSettingAndMove squashes bob's maxSize of 32 from props onto main, where alice then moves the harbor to the bay.
+func squashSettingAndMove(t *testing.T, reusesPath bool) (s *studio, alice, bob artist) {
+	s, alice, bob = joinWithSettings(t)
+	bob.RunGit("switch", "-c", "props")
+	bob.submitSettings(0, 32)
+	alice.runCausal("merge", "--squash", "props")
+	alice.runCausal("submit")
+	alice.moveWithSidecar(harbor, bay)
+	if reusesPath {
+		alice.WriteFile(harbor, "a new asset")
+		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	}
+	alice.runCausal("submit", "-m", "Move the harbor", "Maps")
+	return s, alice, bob
+}
+
+func TestSettingAfterASquashFollowsAnAssetWhosePathIsReused(t *testing.T) {
+	s, alice, bob := squashSettingAndMove(t, true)
+	bob.submitSettings(0, 64)
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 64))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestRevertOfASquashedSettingConflictsAtTheNewPathOfItsAsset(t *testing.T) {
+	s, alice, bob := squashSettingAndMove(t, false)
+	bob.submitSettings(0, 1024)
+
+	refusal := alice.expectRefusal(exitLocalEdits, "merge", "props")
+
+	require.Contains(t, refusal, "text files have conflicts: "+bayMeta+"\n")
+	alice.WriteFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCure(refusal)
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+}
+
+func TestEditOfADeletedScriptsSidecarConflictsBesideANewScript(t *testing.T) {
+	const oldMeta, newMeta = "Old.cs.meta", "New.cs.meta"
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile("Old.cs", "class Old {}\n")
+	alice.CommitFile(oldMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob := s.joinWithClone("bob", "a")
+	alice.RunGit("rm", "Old.cs", oldMeta)
+	alice.CommitFile(newMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob.CommitFile(oldMeta, formatSettings(harborGUID, 0, 32))
+
+	bob.expectRefusal(exitLocalEdits, "submit")
+	refusal := bob.expectRefusal(exitLocalEdits, "merge")
+
+	require.Contains(t, refusal, "text files have conflicts: "+oldMeta+"\n")
+	bob.Run("rm", oldMeta)
+	bob.runCure(refusal)
+	s.expectPushed("main", newMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestPullThatGivesASettingToAnotherAssetStopsAndAdvisesAMerge(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.moveWithSidecar(harbor, bay)
+		alice.WriteFile(harbor, "a new asset")
+		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	})
+
+	bob.runCure(bob.RunExpectingFailure("to another asset", "git", "pull", "--no-rebase"))
+	bob.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 32))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestKnownIssueStockRebaseGivesASettingToAnotherAsset(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.moveWithSidecar(harbor, bay)
+		alice.WriteFile(harbor, "a new asset")
+		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	})
+
+	output, err := bob.TryRun("git", "pull", "--rebase")
+
+	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(bayMeta) == formatSettings(harborGUID, 0, 32), output)
+	bob.expectFile(harborMeta, formatSettings(otherGUID, 0, 32))
 }

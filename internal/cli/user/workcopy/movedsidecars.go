@@ -53,6 +53,8 @@ type sidecarMerger struct {
 	versionsBySide map[oid.ID]map[string]*sidecarVersions
 	// sources are the paths that an edit must leave, and results those that receive one.
 	sources, results []File
+	// deletedEdits are the edited sidecars whose GUID the other side has deleted.
+	deletedEdits []File
 	// destinations are the paths that have a moved edit, in results or by Git's own merge.
 	destinations, conflicts []string
 }
@@ -73,6 +75,12 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 	edits, err := m.listDisplacedEdits(ctx)
 	for index := 0; index < len(edits) && err == nil; index++ {
 		err = m.mergeEdit(ctx, edits[index])
+	}
+	if err == nil {
+		err = m.restoreNewSidecars(ctx, edits)
+	}
+	if err == nil {
+		err = m.restoreRevertConflicts(ctx)
 	}
 	isDestination := MatchFiles(m.destinations)
 	sources := slices.DeleteFunc(m.sources, func(source File) bool { return isDestination(source.Path) })
@@ -179,6 +187,9 @@ func (m *sidecarMerger) mergeEdit(ctx context.Context, edit displacedEdit) error
 		return err
 	}
 	destinations := slices.DeleteFunc(slices.Clone(versions.added), func(file File) bool { return path.Ext(file.Path) != path.Ext(edit.edited.Path) })
+	if len(destinations) == 0 && edit.other.IsAbsent() && !edit.base.IsAbsent() && result.IsAbsent() {
+		m.deletedEdits = append(m.deletedEdits, edit.edited)
+	}
 	if len(destinations) == 0 {
 		return m.mergeReplacedGUID(ctx, edit, result)
 	}
@@ -200,13 +211,20 @@ func (m *sidecarMerger) mergeEdit(ctx context.Context, edit displacedEdit) error
 // mergeIntoDestination applies edit to moved, the version of edit.mover. atSource is the result at the edit's own path.
 func (m *sidecarMerger) mergeIntoDestination(ctx context.Context, edit displacedEdit, moved, atSource File) error {
 	current, err := m.LookUpInTree(m.Tree, moved.Path)
-	isDecided := m.isSettled(moved.Path) || m.isCorrected(moved.Path) || m.isCorrected(atSource.Path)
+	isDecided := m.isSettled(moved.Path) || m.isCorrected(moved.Path)
 	if err != nil || isDecided || m.ReadGUID(ctx, current) != edit.guid {
 		return err
 	}
-	base, isContained, err := m.findSharedVersion(ctx, edit, moved.Path)
-	if err != nil {
-		return err
+	base, isContained := File{}, false
+	switch {
+	case moved.ID == edit.base.ID && current.ID == edit.edited.ID:
+		m.destinations, isContained = append(m.destinations, moved.Path), true // This spares a moved directory several processes per file.
+	case edit.edited.ID == edit.base.ID && !edit.other.IsAbsent() && m.isGitConflict(atSource.Path):
+		// The conflict of a revert belongs at the new path. Without a base, it has every line that differs.
+	default:
+		if base, isContained, err = m.findSharedVersion(ctx, edit, moved.Path); err != nil {
+			return err
+		}
 	}
 	if !isContained {
 		if isHandled, err := m.mergeVersionsAt(ctx, edit, base, moved, current); err != nil || !isHandled {
