@@ -11,7 +11,7 @@ import (
 
 // restoreNewSidecars takes edits out of the sidecars of new assets, which Git has taken for renames of the edited ones.
 // The edit of a deleted sidecar is then the conflict that it would have been without that.
-func (m *sidecarMerger) restoreNewSidecars(ctx context.Context, edits []displacedEdit) error {
+func (m *sidecarMerger) restoreNewSidecars(edits []displacedEdit) error {
 	if m.merge.IsCommitted && len(m.deletedEdits) > 0 {
 		return nil
 	}

@@ -77,7 +77,7 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 		err = m.mergeEdit(ctx, edits[index])
 	}
 	if err == nil {
-		err = m.restoreNewSidecars(ctx, edits)
+		err = m.restoreNewSidecars(edits)
 	}
 	if err == nil {
 		err = m.restoreRevertConflicts(ctx)
