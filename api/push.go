@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 // Prefixes of ref names, each followed by a branch's name.
 const (
 	BranchRefPrefix = "refs/heads/"
@@ -22,6 +24,12 @@ const (
 	// PushOptionParentScope, as "parent-scope=NAME", replaces the registration of a new branch, which needs a majority.
 	PushOptionParentScope = "parent-scope"
 )
+
+// DiskFullSuffix follows a replica's name in its refusal of a write that its disk has no room for.
+const DiskFullSuffix = " is full. Tell an admin, and use another replica meanwhile."
+
+// IsDiskFull reports an error with DiskFullSuffix. It reads the message, because Git and Git LFS pass on nothing else.
+func IsDiskFull(err error) bool { return err != nil && strings.Contains(err.Error(), DiskFullSuffix) }
 
 // QuotaPrefix begins the refusal of an upload past the user's quota. Git LFS prints only a refusal's message.
 const QuotaPrefix = "This upload exceeds your quota"

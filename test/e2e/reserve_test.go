@@ -152,3 +152,29 @@ func TestShallowCloneDeepensFromAProvisionalTip(t *testing.T) {
 	bob.RunGit("fetch", "--shallow-exclude=start")
 	require.Equal(t, "3", strings.TrimSpace(bob.RunGit("rev-list", "--count", "HEAD")))
 }
+
+func TestSubmitFailsOverFromAReplicaWhoseDiskIsFull(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	for name, path := range map[string]string{"text": "Notes.txt", "LFS object": mapPath} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{})
+			sizePath := restartOnSmallDisk(t, cluster, "c")
+			cluster.WaitForReplicas("a", "b", "c")
+			w := startWorkload(t, cluster, "c")
+			w.alice.RunGit("causal", "setup", "--replica", cluster.GetReplica("a").URL)
+			w.alice.RunGit("causal", "lock", "--move", mapPath)
+			revision := w.alice.CommitFile(path, "while c is full")
+			setFreeBytes(t, sizePath, 30<<20)
+
+			require.Contains(t, w.alice.RunGit("causal", "submit"), "is full, so this goes to")
+
+			testcluster.WaitUntil(t, "replica a lists the submit", func() bool {
+				listing, _ := w.listRefs(cluster, "a")
+				return strings.Contains(listing, revision)
+			})
+			require.Equal(t, "while c is full", w.Clone("bob", "a").ReadFile(path))
+		})
+	}
+}

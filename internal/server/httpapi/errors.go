@@ -54,7 +54,7 @@ func (h *Handler) convertError(call *exchange, err error) *api.Refusal {
 	}
 	replicaName := h.config.Node.GetStatus().Name
 	if diskspace.IsFull(err) {
-		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full. Tell an admin, and use another replica meanwhile.", replicaName)
+		return api.Refusef(api.CodeUnavailable, "The disk of replica %s"+api.DiskFullSuffix, replicaName)
 	}
 	if errors.Is(err, blobstore.ErrUnavailable) {
 		return api.Refusef(api.CodeUnavailable, "The S3 bucket of replica %s is unavailable. Tell an admin, and use another replica meanwhile.", replicaName)

@@ -74,7 +74,7 @@ func (o LockOptions) addChoicesToAdvice(message string) string {
 // explainRefusedLock replaces a refusal whose command would not cure it.
 func (s *Session) explainRefusedLock(ctx context.Context, job *lockJob, err error) error {
 	arguments := job.options.Paths
-	if isOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown {
+	if isOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown && !api.IsDiskFull(err) {
 		return s.refuseOfflineLock(ctx, job, s.recordOffline(err))
 	}
 	if isRefusedOnlyAs(err, api.CodeBehind) {

@@ -27,6 +27,33 @@ func refuseFailedUpload(cause error) *api.Refusal {
 
 // uploadObjects uploads the LFS objects that the next push, of commit, needs.
 func (s *Session) uploadObjects(ctx context.Context, commit oid.ID) error {
+	return s.runWithDiskFailover(ctx, func() error { return s.uploadToReplica(ctx, commit) })
+}
+
+// runWithDiskFailover repeats write at the next replica that has a majority, while it is refused by a full disk.
+func (s *Session) runWithDiskFailover(ctx context.Context, write func() error) error {
+	err := write()
+	for _, replicaURL := range s.remote.ReplicaURLs {
+		if !api.IsDiskFull(err) {
+			break
+		}
+		fullURL := s.server.GetReplicaURL()
+		s.fullReplicaURLs = append(s.fullReplicaURLs, fullURL)
+		if slices.Contains(s.fullReplicaURLs, replicaURL) {
+			continue
+		}
+		s.server.PreferReplica(replicaURL)
+		if status, _ := s.server.GetStatus(ctx); !status.HasQuorum || slices.Contains(s.fullReplicaURLs, s.server.GetReplicaURL()) {
+			s.server.PreferReplica(fullURL)
+			continue
+		}
+		s.notifyInfo("The disk of " + fullURL + " is full, so this goes to " + s.server.GetReplicaURL() + ". Tell an admin.")
+		err = write()
+	}
+	return err
+}
+
+func (s *Session) uploadToReplica(ctx context.Context, commit oid.ID) error {
 	s.followReplica()
 	defer s.followReplica()
 	if err := s.getCache().Upload(ctx, commit); err != nil {
@@ -38,10 +65,15 @@ func (s *Session) uploadObjects(ctx context.Context, commit oid.ID) error {
 
 // push sends request to the replica that answered last, and returns the revision
 // that the commit became.
-func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
+func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (revision oid.ID, err error) {
+	err = s.runWithDiskFailover(ctx, func() (err error) { revision, err = s.pushToReplica(ctx, request); return err })
+	return revision, err
+}
+
+func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
 	s.followReplica()
 	if !request.IsCarry && request.Commit != s.uploadedCommit {
-		if err := s.uploadObjects(ctx, request.Commit); err != nil {
+		if err := s.uploadToReplica(ctx, request.Commit); err != nil {
 			return oid.Zero, err
 		}
 	}

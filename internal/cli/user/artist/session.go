@@ -49,6 +49,8 @@ type Session struct {
 	parentScope string
 	// uploadedCommit is the last commit whose LFS objects were uploaded.
 	uploadedCommit oid.ID
+	// fullReplicaURLs have refused a write of this command because of their disks.
+	fullReplicaURLs []string
 	// pushRelease is what the last push with api.PushOptionUnlock has released.
 	pushRelease pushRelease
 	// hasCheckedMissingWork reports that the command has told the user of missing work itself.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
@@ -29,8 +30,11 @@ func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
 	for _, pointer := range pointers {
 		size += pointer.Size
 	}
-	if len(pointers) <= maxDirectUploadCount && size <= maxDirectUploadSize && c.uploadDirectly(ctx, pointers) == nil {
-		return nil
+	if len(pointers) <= maxDirectUploadCount && size <= maxDirectUploadSize {
+		// Git LFS would repeat an upload to a full disk for half a minute.
+		if err := c.uploadDirectly(ctx, pointers); err == nil || api.IsDiskFull(err) {
+			return err
+		}
 	}
 	return c.WorkingCopy.UploadLFSObjects(ctx, pointers)
 }
