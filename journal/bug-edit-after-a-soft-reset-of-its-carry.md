@@ -9,5 +9,8 @@
 **Fix.** If the index still has the whole carry and one of its files is edited, `submit -m` first moves the branch back to the carry.
 
 **Left.** After a mixed reset or `git add`, the clone looks the same as after `git reset --hard` and an edit of the old version, which must be refused.
+The edit is also refused if the branch has moved since the reset.
+
+**Regression.** The first version took a staged `git merge --squash` of the carried branch for such a reset, and then withheld its unedited assets.
 
 **Test.** `TestEditAfterASoftResetOfItsCarryIsSubmitted`.

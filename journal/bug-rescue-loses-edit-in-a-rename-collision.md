@@ -9,3 +9,6 @@ The user's edit was thus in stage 2, which the rescue took for the upstream vers
 **Fix.** For an add/add conflict of a rebase or cherry-pick, `ListCollidingVersions` takes the versions from the picked commit: the one at that path, and that of the file which HEAD has renamed to it.
 
 **Tests.** `TestRescueInARebaseSavesAnEditThatGitMovedOntoAConflict`, `TestRescueInARebaseSavesAMovedVersionThatGitMergedWithAnEdit`, and the model's script `rescue-in-a-rebase-of-a-move-with-redirector`.
+
+**Second fix.** A model tester found that the first one held only without setup. The merge driver leaves one stage on disk without markers, which passed for the user's
+resolution and was saved in place of the picked version. It is now recognized. If the user has already staged a side, the rescue still omits their edit of the renamed file, which stays in the reflog.

@@ -15,3 +15,5 @@ that edit: `lock --take` and `restore`. The advised `submit --overwrite` left th
 Without the carry alone, a user who chose to discard the edit would publish it over the latest version.
 
 **Limits.** A stock `git push` sends the commits as they are, without the uncommitted restore. While the carry is there, `git causal merge` asks for a side although both have the same bytes.
+
+**Second fix.** A model tester found that `--land` with another path skipped the check. It now skips only the files that it selects.

@@ -260,6 +260,21 @@ func TestEditAfterASoftResetOfItsCarryIsSubmitted(t *testing.T) {
 	s.expectPushed("main", harbor, "harbor v0")
 }
 
+func TestStagedSquashIsNotTakenForASoftResetOfItsCarry(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "harbor v1")
+	alice.edit(docks, "docks v1")
+	bob.runCausal("lock", "--sync", harbor, docks)
+	bob.Run("sh", "-c", "git fetch && git reset --hard origin/main && git merge --squash origin/props")
+	bob.WriteFile(harbor, "harbor v2")
+
+	bob.RunExpectingFailure("Nothing was pushed", "git", "causal", "submit", "-m", "Land the props")
+
+	s.expectPushed("main", harbor, "harbor v0")
+}
+
 func TestUnlockDropsACarryThatWasReset(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []string{"--soft", "--mixed"} {

@@ -43,6 +43,8 @@ func TestSubmitRefusesToPublishACarryOverAnEditWhoseRestoreIsUncommitted(t *test
 	s := newStudio(t)
 	bob := takeOverRebasedEdit(s, 0)
 
+	bob.WriteFile("other.txt", "other\n")
+	bob.expectRefusal(exitLocalEdits, "submit", "--overwrite", "--land", "-m", "Add a file", "other.txt")
 	refusal := bob.expectRefusal(exitLocalEdits, "submit", "--overwrite")
 
 	s.expectPushed("props", town, formatScene("bob", "8"))

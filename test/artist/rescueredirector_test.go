@@ -21,10 +21,13 @@ func TestRescueOfAConflictThatARedirectorReplacedLeavesNoCopy(t *testing.T) {
 
 func TestRescueInARebaseSavesAnEditThatGitMovedOntoAConflict(t *testing.T) {
 	t.Parallel()
-	for name, sourceContent := range map[string]string{"redirector": portRedirector, "edit": "harbor by bob"} {
+	for name, sourceContent := range map[string]string{"redirector": portRedirector, "edit": "harbor by bob", "edit after setup": "harbor by bob"} {
 		t.Run(name, func(t *testing.T) {
 			s := newStudio(t)
 			alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+			if name == "edit after setup" {
+				bob.runCausal("setup")
+			}
 			alice.runCausal("lock", harbor)
 			alice.RunGit("mv", harbor, port)
 			alice.runCausal("submit", "-m", "Move the harbor")

@@ -252,7 +252,11 @@ func (s *Session) divideVersions(
 		if (isPlanned(path) || isMerged) && !hasSameContent(planned, kept) {
 			kept, saved = planned, kept
 		}
-		rescue.add(kept, saved, local.Working, s.workingCopy.HasWorkingMarkers(path))
+		working := local.Working
+		if _, isPicked := picked[path]; isPicked && !working.IsAbsent() && (working.ID == unmerged[path].Ours.ID || working.ID == unmerged[path].Theirs.ID) {
+			working.ID = kept.ID // The merge driver has left a stage on disk, which is no resolution by the user.
+		}
+		rescue.add(kept, saved, working, s.workingCopy.HasWorkingMarkers(path))
 	}
 	return rescue, nil
 }

@@ -56,7 +56,8 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 // A commit of that edit would otherwise lack the version that it is based on.
 func (s *Session) undoSoftResetOfCarry(ctx context.Context) error {
 	private := s.workingCopy.ReadPrivateBranch()
-	if private.Parent != s.workingCopy.Head || private.LocalBranch != s.workingCopy.Branch {
+	// A staged squash of the other branch has the same files.
+	if private.Parent != s.workingCopy.Head || private.LocalBranch != s.workingCopy.Branch || s.workingCopy.GetAbortableOperation() != "" {
 		return nil
 	}
 	history, err := s.readLastCarry(ctx)

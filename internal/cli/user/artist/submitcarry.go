@@ -127,13 +127,18 @@ func (u submission) refuseInseparableCarry() error {
 // refuseUncommittedReplacements refuses to publish a carry that replaces the user's own edit, if the version
 // that follows the carry, such as a restore of that edit, is uncommitted.
 func (s *Session) refuseUncommittedReplacements(ctx context.Context, local localCarries, options SubmitOptions) error {
-	selected := localFiles{}
+	selectors, err := s.parseSelectors(options.Paths)
+	if err != nil {
+		return err
+	}
+	selected, filter := localFiles{}, newFilter(selectors)
 	for key, file := range local.Files {
-		if local.ReplacesEdit[key] && local.changes[key].change == ChangeUncommitted {
+		isLanded := options.Land && filter.Match(file.Path)
+		if local.ReplacesEdit[key] && local.changes[key].change == ChangeUncommitted && !isLanded {
 			selected.add(file.Path)
 		}
 	}
-	if len(selected) == 0 || options.Land {
+	if len(selected) == 0 {
 		return nil
 	}
 	paths := selected.listPaths()
