@@ -72,7 +72,7 @@ type DivergedRef struct {
 	Time     time.Time `json:"time"`
 	// IsRewritten reports that the branch was deleted, forced, or created in another scope before the replay.
 	IsRewritten bool `json:"is_rewritten,omitempty"`
-	// BaseRevision is the tip that the push built on. It is "" if the branch was deleted, or created provisionally.
+	// BaseRevision is the tip that the push built on. It is "" if the branch was deleted, created provisionally, or is now another scope's.
 	BaseRevision string `json:"base_revision,omitempty"`
 	// Scope is the one that the branch had in the pusher's office. It is "" if that is unknown.
 	Scope string `json:"scope,omitempty"`

@@ -28,6 +28,11 @@ func listDivergedRefs(view *state.View, keys state.RepositoryKeys, author string
 		_, exists := keys.Ref(state.BranchPrefix + ref.Branch).Get(view)
 		refs[index].IsBranchAbsent = !exists
 		baseByRevision[ref.Revision] = ref.BaseRevision
+		// A branch of another scope has only taken the name, so the commits must not be rebased onto it.
+		branch, _ := keys.Branch(state.BranchPrefix + ref.Branch).Get(view)
+		if exists && ref.BaseRevision != "" && ref.Scope != "" && ref.Scope != branch.Scope {
+			refs[index].IsRewritten, refs[index].BaseRevision = true, ""
+		}
 	}
 	// The state keeps whole seconds, so the number of diverged predecessors breaks ties.
 	predecessorCounts := map[string]int{}

@@ -424,3 +424,52 @@ func TestCreationWithoutCommitsDivergesIfAnotherScopeHasTakenItsName(t *testing.
 	require.Len(t, diverged, 1)
 	require.Equal(t, "fix", diverged[0].Branch)
 }
+
+func TestDivergedPushIsNotRebasedOntoAnotherScopesBranchOfItsName(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice := repository.Clone("alice", "a")
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/fix")
+	cluster.WaitForReplicas("a", "b", "c")
+	bob := repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	commit := bob.CommitFile("fix.txt", "fix\n")
+	pushProvisionally(t, bob, "HEAD:refs/heads/fix")
+	alice.Run("sh", "-c", "git push origin :fix && git push origin HEAD:refs/heads/fix")
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])
+
+	branch, _, err := repository.NewClient("admin", "c").GetBranch(t.Context(), "fix-"+commit[:7])
+	require.NoError(t, err)
+	require.Equal(t, "release", branch.Scope)
+	require.Equal(t, commit, branch.Tip)
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "refs/heads/fix"), alice.GetRevision("HEAD"))
+}
+
+func TestCreationWithTheOptionScopeDivergesWithThatScope(t *testing.T) {
+	t.Parallel()
+	for scope, majorityScope := range map[string]string{"release": "default", "default": "release"} {
+		t.Run(scope, func(t *testing.T) {
+			t.Parallel()
+			cluster := startPartitionableCluster(t)
+			repository, _ := seedRepository(cluster)
+			alice := repository.Clone("alice", "a")
+			alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+			cluster.WaitForReplicas("a", "b", "c")
+			bob := repository.Clone("bob", "c")
+			cutOffReplicaC(cluster)
+			pushProvisionally(t, bob, "-o", "scope="+scope, "HEAD:refs/heads/fix")
+			alice.RunGit("push", "-o", "scope="+majorityScope, "origin", "HEAD:refs/heads/fix")
+
+			healAndWaitForEmptyJournal(t, cluster)
+
+			diverged, _, err := repository.NewClient("admin", "c").ListDiverged(t.Context(), "bob")
+			require.NoError(t, err)
+			require.Len(t, diverged, 1)
+			require.Equal(t, scope, diverged[0].Scope)
+		})
+	}
+}

@@ -133,7 +133,7 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		}
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
 		// The commits may all be on that branch, and the pusher would then take it for their own.
-		if entry.ScopeSequence == 0 && update.OldTip.IsZero() && !ref.Tip.IsZero() && objects.isInAnotherScope(update) {
+		if hasNamedScope(entry) && update.OldTip.IsZero() && !ref.Tip.IsZero() && objects.isInAnotherScope(update) {
 			return nil, refuseRewrittenBranch(update)
 		}
 		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
@@ -209,6 +209,9 @@ func (h *history) isRewritten(update pushjournal.Update) bool {
 	isForced := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
 	return isForced || h.keys.BranchDeletion(refName).GetVersion(h.txn) > update.DeletionVersion
 }
+
+// hasNamedScope reports whether the push of entry had the option "scope" or "parent-scope".
+func hasNamedScope(entry *pushjournal.Entry) bool { return entry.ScopeSequence == 0 || entry.Scope != "" }
 
 // isInAnotherScope reports whether another office has created the branch in a scope other than update.NewBranchScope.
 func (h *history) isInAnotherScope(update pushjournal.Update) bool {
@@ -382,7 +385,7 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 			Author: entry.User, Cause: firstLine, Time: entry.Time, IsRewritten: objects.isRewritten(update),
 		}
 		// The replica may have lacked the scope that makes an inferred default ambiguous.
-		if update.NewBranchScope != chain.DefaultScope || entry.ScopeSequence == 0 {
+		if update.NewBranchScope != chain.DefaultScope || hasNamedScope(entry) {
 			diverged.Scope = cmp.Or(update.NewBranchScope, update.BranchScope)
 		}
 		// A branch that the journal created only shares its name with the existing one.
