@@ -16,12 +16,22 @@ A reset to the server's new branch, or to another branch of its scope, replaces 
 **Rejected.** The ledger's map of scopes outlives a local branch, so it would refuse a new checkout. A record at registration would
 refuse `git push -o scope=` from a client that records nothing, and defeat the advised upstream of a branch that was never pushed.
 
-**A wrong guess.** The reply to a provisional push did not name the new branch's scope, so the first version missed the partition. It does now.
+**A wrong guess.** The reply to a provisional push did not name the new branch's scope, so the first version missed the partition. It does now, if the push named one.
+
+**Regressions of the first version**, which a second model tester and the race detector found:
+
+| Symptom | Fix |
+|---|---|
+| A copied or renamed branch that tracked a release kept the original's scope | A record overrides a parent only if it has that parent's name |
+| The clone recorded a cut-off replica's inferred scope, which the replay overrode, and then refused its own branch | The replica names no inferred scope |
+| A reset from before the reuse counted as consent, and that check fetched from a background goroutine | Only a reset to the server's tip counts, which needs no fetch |
 
 **Cost.** One write of the configuration per branch.
 
-**What remains.** A branch has no record if it was only checked out, or pushed by an earlier release or without setup, and no `git causal` command has
+**What remains.** An old reset still counts if the new branch has been fetched and its tip is exactly that commit.
+After a reset to the new branch, `git lfs lock` is refused until one `git causal` command has run.
+A branch has no record if it was only checked out, pushed provisionally without a scope, or pushed by an earlier release or without setup, and no `git causal` command has
 looked it up since. A name that is reused within one scope is not detected, but gives no second holder. A stock `git pull` merges the other branch.
 
 **Tests.** `TestPushedBranchDoesNotFollowItsNameIntoAnotherScope`, `TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope`,
-`TestLocalBranchChangesItsScopeOnlyWithItsOrigin`.
+`TestLocalBranchChangesItsScopeOnlyWithItsOrigin`, and the three tests that follow them.

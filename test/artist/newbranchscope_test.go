@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testing/testcluster"
 )
@@ -284,4 +285,52 @@ func TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
 			require.NotContains(t, bob.RunGit("ls-tree", "origin/fix"), "bob.txt")
 		})
 	}
+}
+
+func TestCopiedOrRenamedBranchJoinsTheScopeOfItsNewUpstream(t *testing.T) {
+	t.Parallel()
+	for _, option := range []string{"--copy", "--move"} {
+		t.Run(option, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.joinWithClone("bob", "a")
+			bob.Run("sh", "-c", "git push -o scope=release origin main:refs/heads/release && git switch -c fix")
+			bob.submitTextFile("fix.txt")
+
+			bob.Run("sh", "-c", "git branch "+option+" backport && git switch backport && git branch --set-upstream-to=origin/release")
+
+			require.Contains(t, bob.runCausal("lock", harbor), "scope release")
+		})
+	}
+}
+
+func TestResetBeforeTheReuseOfANameDoesNotChangeTheScope(t *testing.T) {
+	s := newStudio(t)
+	bob, carol := s.joinWithClone("bob", "a"), s.joinWithClone("carol", "a")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix && git causal submit")
+	bob.CommitFile("discarded.txt", "discarded\n")
+	bob.RunGit("reset", "--hard", "origin/fix")
+	bob.submitTextFile("fix.txt")
+	carol.Run("sh", "-c", "git push origin --delete fix && git switch -c fix")
+	carol.submitTextFile("carol.txt")
+
+	bob.RunExpectingFailure("another branch named fix", "git", "causal", "lock", harbor)
+}
+
+func TestCloneDoesNotRecordTheScopeThatACutOffReplicaInfers(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob := s.joinWithClone("bob", "c")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
+	s.cutOffOfficeC(bob)
+	_, err := s.NewClient("bob", "a").RegisterBranch(t.Context(),
+		api.RegisterBranchRequest{Name: "fix", Parent: "release", BaseRevision: bob.GetRevision("HEAD")})
+	require.NoError(t, err)
+	bob.CommitFile("fix.txt", "fix\n")
+	require.Contains(t, bob.RunGit("push", "-u", "origin", "fix"), "provisional")
+
+	s.reconnectOfficeC()
+
+	s.expectReleaseScope("fix")
+	bob.runCausal("lock", harbor)
+	require.Contains(t, bob.runCausal("status"), "in scope release")
 }

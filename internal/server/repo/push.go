@@ -174,14 +174,15 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 }
 
 // describeProvisionalScopes names the scope that the journal has for each branch that commands create.
+// It omits an inferred scope, which the replay can override and the client must therefore not record.
 func (s *Service) describeProvisionalScopes(repository string, commands []gitproto.Command) (messages []string) {
 	entries := s.listOrderedEntries(repository)
 	for _, command := range commands {
 		if !isBranchCreation(command) || len(messages) == maxScopeMessages {
 			continue
 		}
-		for _, update := range iterateUpdates(entries, command.Ref) {
-			if update.NewBranchScope != "" {
+		for entry, update := range iterateUpdates(entries, command.Ref) {
+			if update.OldTip.IsZero() && update.NewBranchScope != "" && hasNamedScope(entry) {
 				messages = append(messages, api.FormatBranchScopePrefix(state.GetBranchName(command.Ref))+update.NewBranchScope+".")
 				break
 			}

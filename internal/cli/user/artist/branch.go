@@ -179,36 +179,32 @@ func (s *Session) findPushedParent(ctx context.Context, name string) (branch api
 	// Without a known parent, the branches that contain the fork point decide.
 	branch, isStale, err = s.server.GetBranch(ctx, api.DefaultBranch)
 	branch.Name = ""
-	if err != nil {
-		return branch, isStale, err
-	}
-	return s.applyScopeRecord(ctx, localNames, branch, isStale)
+	return branch, isStale, err
 }
 
-// applyScopeRecord returns parent, unless the first scope record of localNames has another scope, whose trunk it then
-// returns. parent was found by a name, which a branch of another scope may have taken.
+// applyScopeRecord returns parent, unless the scope record of one of localNames proves that parent has only
+// taken the name of their origin. The result is then the trunk of the recorded scope.
 func (s *Session) applyScopeRecord(ctx context.Context, localNames []string, parent api.Branch, isStale bool) (api.Branch, bool, error) {
-	for _, name := range localNames {
-		scope := s.workingCopy.GetScopeRecord(name).Scope
-		if scope == "" {
-			continue
-		}
-		if scope == parent.Scope {
-			break
-		}
-		if name == parent.Name {
-			if isReset, err := s.isResetToPushedBranch(ctx, parent); err != nil || isReset {
-				return parent, isStale, err
-			}
-		}
-		trunk, err := s.findTrunkUnlessReset(ctx, name, scope)
-		if err != nil || trunk == "" {
+	index := slices.IndexFunc(localNames, func(name string) bool { return s.workingCopy.GetScopeRecord(name).Branch == parent.Name })
+	if index < 0 {
+		return parent, isStale, nil
+	}
+	name := localNames[index]
+	scope := s.workingCopy.GetScopeRecord(name).Scope
+	if scope == parent.Scope {
+		return parent, isStale, nil
+	}
+	if name == parent.Name {
+		if isReset, err := s.isResetToPushedBranch(ctx, parent); err != nil || isReset {
 			return parent, isStale, err
 		}
-		if branch, isTrunkStale, err := s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
-			return branch, isTrunkStale, err
-		}
-		break
+	}
+	trunk, err := s.findTrunkUnlessReset(ctx, name, scope)
+	if err != nil || trunk == "" {
+		return parent, isStale, err
+	}
+	if branch, isTrunkStale, err := s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
+		return branch, isTrunkStale, err
 	}
 	return parent, isStale, nil
 }

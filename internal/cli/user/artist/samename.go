@@ -46,17 +46,15 @@ func (s *Session) hasOtherScope(pushed api.Branch) bool {
 	return pushed.Tip != "" && pushed.Scope != "" && expectedScope != "" && expectedScope != pushed.Scope
 }
 
-// isResetToPushedBranch reports whether the newest reset of the local branch was to its remote-tracking ref, at a commit of pushed.
+// isResetToPushedBranch reports whether the newest reset of the local branch was to its remote-tracking ref, at the tip of pushed.
+// An earlier tip proves nothing, because the former branch of that name may have had it too.
 func (s *Session) isResetToPushedBranch(ctx context.Context, pushed api.Branch) (bool, error) {
 	target, err := s.workingCopy.FindResetToTrackingRef(ctx, pushed.Name)
-	if err != nil || target.IsZero() {
+	if err != nil || target.String() != pushed.Tip {
 		return false, err
 	}
-	tip, err := s.fetchBranch(ctx, pushed)
-	if err != nil {
-		return false, err
-	}
-	return s.workingCopy.IsAncestor(ctx, target, tip)
+	trackingTip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(pushed.Name))
+	return trackingTip == target, err
 }
 
 // isCurrentBranch reports false if the local branch is in another scope than pushed. Otherwise it does
