@@ -211,7 +211,9 @@ func (h *history) isRewritten(update pushjournal.Update) bool {
 }
 
 // hasNamedScope reports whether the push of entry had the option "scope" or "parent-scope".
-func hasNamedScope(entry *pushjournal.Entry) bool { return entry.ScopeSequence == 0 || entry.Scope != "" }
+func hasNamedScope(entry *pushjournal.Entry) bool {
+	return entry.ScopeSequence == 0 || entry.Scope != ""
+}
 
 // isInAnotherScope reports whether another office has created the branch in a scope other than update.NewBranchScope.
 func (h *history) isInAnotherScope(update pushjournal.Update) bool {
