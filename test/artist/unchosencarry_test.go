@@ -211,3 +211,21 @@ func TestSquashOfACarriedDeleteIntoAnotherScopeIsRefused(t *testing.T) {
 
 	s.expectPushed("release", harbor, "harbor v0")
 }
+
+func TestSquashOfACarriedDeleteIsRefusedIfItsTextFileIsMergedByLines(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.RunGit("switch", "release")
+	alice.CommitFile(notes, seededNotes+"release\n")
+	alice.RunGit("push")
+	alice.Run("sh", "-c", "git switch -c props main && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
+	bob := s.joinWithClone("bob", "a")
+	bob.runCausal("lock", "--take", harbor)
+	bob.CommitFile(notes, "bob\n"+seededNotes)
+	bob.Run("sh", "-c", "git switch release && git causal lock "+harbor+" && git merge --squash main && git commit -m Backport")
+
+	bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "causal", "submit")
+
+	s.expectPushed("release", harbor, "harbor v0")
+}

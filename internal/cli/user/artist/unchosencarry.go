@@ -56,8 +56,8 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 	return slices.CompactFunc(all, func(left, right carry.File) bool { return left.Path == right.Path }), nil
 }
 
-// isUnrelatedToLastCarry reports whether the private branch is in another scope than local, and the user's commits repeat
-// no change of its local branch except carried deletes. All deletes of a path are equal, so those do not indicate a squash.
+// isUnrelatedToLastCarry reports whether the private branch is in another scope than local, and the user's commits cannot be a
+// squash of its local branch: except for carried deletes, they change only files of which that branch has the old version.
 func (s *Session) isUnrelatedToLastCarry(ctx context.Context, local localCarries) (bool, error) {
 	private := s.workingCopy.ReadPrivateBranch()
 	if private.Scope == "" || local.branch.Scope == "" || private.Scope == local.branch.Scope {
@@ -76,11 +76,11 @@ func (s *Session) isUnrelatedToLastCarry(ctx context.Context, local localCarries
 		if err != nil {
 			return false, err
 		}
-		isInCarry, isInBranch := versions[0].ID == difference.New.ID, versions[1].ID == difference.New.ID
+		isInCarry := versions[0].ID == difference.New.ID
 		if difference.New.IsAbsent() && isInCarry {
 			continue
 		}
-		if isInCarry || isInBranch {
+		if isInCarry || versions[1].ID != difference.Old.ID {
 			return false, nil
 		}
 	}
