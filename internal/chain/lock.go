@@ -3,8 +3,6 @@ package chain
 import (
 	"cmp"
 	"fmt"
-	"path"
-	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -45,10 +43,32 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		return check, err
 	}
 	isUnmergeable, err := chain.isUnmergeable(tip)
-	// A lock on an absent GUID sidecar would keep the carries of other branches from moving it with its asset.
-	isReservable := tip.getContent().IsZero() && chain.record.Head.Content.IsZero() && !slices.Contains(guidSuffixes, path.Ext(string(key)))
+	isReservable := tip.getContent().IsZero() && chain.record.Head.Content.IsZero()
+	if err == nil && isReservable {
+		// A lock on an absent text sidecar would keep the carries of other branches from moving it with its asset.
+		var isSidecar bool
+		isSidecar, err = r.isTextSidecar(chain.file, query.Tip)
+		isReservable = !isSidecar
+	}
 	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isReservable, !isUnmergeable && isReservable
 	return check, err
+}
+
+// isTextSidecar reports whether the absent file has one of guidSuffixes, is not in Git LFS, and has an owner at tip or in a link.
+func (r *Rules) isTextSidecar(file FileID, tip oid.ID) (bool, error) {
+	ownerKey, isSidecar := filekey.GetSidecarOwner(file.Key)
+	if _, suffix := cutGUIDSuffix(file.Key); suffix == "" || !isSidecar {
+		return false, nil
+	}
+	matcher, err := r.loadAttributes()
+	if err != nil || matcher.Lookup(file.Key).Merge == "=lfs" {
+		return false, err
+	}
+	owner, ownerChain, err := r.openFile(FileID{file.Scope, ownerKey}, tip)
+	if err != nil {
+		return false, err
+	}
+	return ownerChain.storedLinkCount > 0 || !owner.getContent().IsZero(), nil
 }
 
 // GetPosition returns the index of the link that commit is at, or OffChain.

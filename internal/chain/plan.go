@@ -111,7 +111,7 @@ type LockCheck struct {
 	Record    Record
 	HasRecord bool
 	// IsMergeable is set for an existing file that needs no lock. An absent
-	// path is not mergeable, unless it has one of guidSuffixes.
+	// path is not mergeable, unless isTextSidecar selects it.
 	IsMergeable bool
 	// CanBecomeMergeable is set for an absent path that a commit could create as a mergeable file.
 	CanBecomeMergeable bool

@@ -45,3 +45,24 @@ func TestAbsentSidecarNeedsNoLock(t *testing.T) {
 	s.expectLocks(first+":alice", second+":alice")
 	require.Equal(t, second+".meta", alice.RunGit("ls-files", "*.meta"))
 }
+
+func TestAbsentBinaryFileWithASidecarSuffixCanBeLocked(t *testing.T) {
+	// The first path has no owner, and the second is in Git LFS.
+	runForEachCommand(t, func(s *studio, filePath string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile("Maps/.gitattributes", "*.meta filter=lfs diff=lfs merge=lfs -text\n")
+		alice.runCausal("submit")
+		alice.runCausal("scope", "create", "release")
+		alice.RunGit("switch", "release")
+		alice.CommitFile(filePath, "model\x00")
+		alice.runCausal("submit")
+		alice.RunGit("switch", "main")
+		alice.runCausal("merge", "release")
+
+		alice.runCausal("lock", filePath)
+		alice.runCausal("submit")
+
+		require.Equal(s.t, alice.GetRevision("HEAD"), s.getTip("main"))
+		alice.expectFile(filePath, "model\x00")
+	}, "Models/agent.meta", harbor+".meta")
+}
