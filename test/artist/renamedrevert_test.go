@@ -164,3 +164,28 @@ func TestCarryReportsTheRevertOfASquashedSetting(t *testing.T) {
 		bob.expectFile(harborMeta, expectedSettings)
 	}, "props", "main")
 }
+
+func TestMergeOfARestoredFunctionAmongRepeatedLinesHasNoConflict(t *testing.T) {
+	formatFunctions := func(names string) (text string) {
+		for _, name := range strings.Fields(names) {
+			text += name + "()\n{\n    call_" + name + "();\n}\n\n"
+		}
+		return text
+	}
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile(notes, formatFunctions("a b c d e"))
+	alice.runCausal("submit")
+	alice.RunGit("switch", "--create", "props")
+	for _, names := range []string{"a c d e", "a b c d e", "a b c d e f"} {
+		alice.CommitFile(notes, formatFunctions(names))
+	}
+	alice.runCausal("submit")
+	bob := s.joinWithClone("bob", "a")
+	bob.CommitFile(notes, formatFunctions("b n c d e"))
+	bob.runCausal("submit")
+
+	bob.runCausal("merge", "props")
+
+	bob.expectFile(notes, formatFunctions("b n c d e f"))
+}

@@ -403,7 +403,14 @@ func (c *Copy) removeUndoneChange(ctx context.Context, changes []fileChange, fin
 		undone, undoError := c.applyCleanHunks(ctx, redone.ID, result, final)
 		// Among repeated lines, Git can apply an insertion twice. It then does so in result too.
 		repeated, repeatError := c.applyCleanHunks(ctx, change.Old.ID, result, change.New)
-		if err := cmp.Or(undoError, repeatError); err != nil || (undone.ID != result.ID && repeated.ID == result.ID) {
+		if err := cmp.Or(undoError, repeatError); err != nil {
+			return result, err
+		}
+		if undone.ID == result.ID || repeated.ID != result.ID {
+			continue
+		}
+		// A skipped conflict also leaves result unchanged, and does not prove that it has the change.
+		if reapplied, isMerged, err := c.MergeFile(ctx, final.ID, result, redone); err != nil || (isMerged && reapplied.ID == result.ID) {
 			return File{Path: result.Path, Mode: result.Mode, ID: undone.ID}, err
 		}
 	}
