@@ -14,6 +14,7 @@ func TestSubmitRefusesANewFileInAMovedDirectoryUntilAMerge(t *testing.T) {
 		newDirectory, lastUser, _ := strings.Cut(arguments, " ")
 		mover := s.joinWithClone("alice", "a")
 		mover.CommitFile("Docs/old.txt", "old\n")
+		mover.CommitFile("Docs/second.txt", "second\n")
 		mover.runCausal("submit")
 		adder := s.joinWithClone("bob", "a")
 		mover.RunGit("mv", "Docs", newDirectory)
@@ -68,4 +69,22 @@ func TestSyncNamesANewFileInAMovedDirectory(t *testing.T) {
 	require.Contains(t, bob.runCausal("lock", "--sync", harbor), "has added Docs/new.txt to a directory that the other has moved")
 
 	bob.expectFile("Docs/new.txt", "new\n")
+}
+
+func TestSubmitAcceptsANewFileInADirectoryWhoseOnlyFileWasMoved(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile("Docs/old.txt", "old\n")
+		alice.CommitFile("Docs/old.txt.meta", "settings\n")
+		alice.runCausal("submit")
+		bob := s.joinWithClone("bob", "a")
+		alice.RunGit("mv", "Docs/old.txt", "Docs/old.txt.meta", "Maps")
+		alice.runCausal("submit", "-m", "Move the document")
+		bob.CommitFile("Docs/new.txt", "new\n")
+
+		bob.Run("sh", "-c", command)
+
+		s.expectPushed("main", "Docs/new.txt", "new\n")
+		s.expectPushed("main", "Maps/old.txt", "old\n")
+	}, "git causal submit", "git push origin HEAD:refs/for/main")
 }

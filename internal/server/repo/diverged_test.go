@@ -358,7 +358,8 @@ func TestNoticeOfADivergedPushCreatesItsAbsentBranch(t *testing.T) {
 
 func TestSubmitOfAFileInAMovedDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
-	repository, _ := seedRepository(testcluster.Start(t, testcluster.Options{}))
+	repository := testcluster.Start(t, testcluster.Options{}).NewRepository()
+	repository.Seed(map[string]string{"Source/first.txt": "first\n", "Source/second.txt": "second\n"})
 	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
 	alice.RunGit("mv", "Source", "Code")
 	alice.RunGit("commit", "--message", "Move the sources")

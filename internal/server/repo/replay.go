@@ -352,7 +352,7 @@ func (r updateReplay) checkLaterPushes(newTip oid.ID, isLinear bool) error {
 		return slices.DeleteFunc(tips, func(tip oid.ID) bool { return !r.git.HasObject(tip) })
 	})
 	merge := treemerge.CompletedMerge{Base: base, Tip: r.tip, Other: r.update.NewTip, Result: newTip}
-	if err := r.merger.CheckDirectoryMoves(r.ctx, merge); err != nil {
+	if err := r.merger.CheckDirectoryMoves(r.ctx, merge, 1); err != nil {
 		return err
 	}
 	return r.merger.CheckLaterChanges(r.ctx, merge, listLaterTips)

@@ -118,7 +118,8 @@ func (u *submit) checkDirectoryMoves(objects *history, merger treemerge.Merger, 
 	if err != nil {
 		return err
 	}
-	err = merger.CheckDirectoryMoves(objects.ctx, treemerge.CompletedMerge{Base: bases[0], Tip: rebuilt.oldTip, Other: u.tip, Result: rebuilt.newTip})
+	merge := treemerge.CompletedMerge{Base: bases[0], Tip: rebuilt.oldTip, Other: u.tip, Result: rebuilt.newTip}
+	err = merger.CheckDirectoryMoves(objects.ctx, merge, filekey.MinMovedFileCount)
 	if errors.Is(err, treemerge.ErrTipNotInSource) {
 		return errNotInBatch
 	}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -27,8 +28,8 @@ func (e *DirectoryMoveError) Error() string {
 var ErrTipNotInSource = errors.New("the source repository lacks the tip")
 
 // CheckDirectoryMoves returns a *DirectoryMoveError if merge.Result has a directory that one side has moved.
-// It reads the changes of merge.Tip only if that side has removed such a directory.
-func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge) error {
+// It reads the changes of merge.Tip only if that side has removed such a directory. filekey.FindMoveSources defines minFileCount.
+func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge, minFileCount int) error {
 	changedDirectories := map[string]bool{}
 	err := m.Source.DiffCommits(ctx, merge.Base, merge.Other, func(change gitstore.Change) error {
 		addParentDirectories(changedDirectories, change.Path)
@@ -42,7 +43,7 @@ func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge) e
 		for _, directory := range slices.Sorted(maps.Keys(changedDirectories)) {
 			isRestored, err := m.isDirectoryRestored(merge, side, directory)
 			if err == nil && isRestored && movedDirectories == nil {
-				movedDirectories, err = m.findMoveSources(ctx, merge.Base, side)
+				movedDirectories, err = m.findMoveSources(ctx, merge.Base, side, minFileCount)
 			}
 			if err != nil {
 				return err
@@ -69,29 +70,30 @@ func (m Merger) isDirectoryRestored(merge CompletedMerge, side oid.ID, directory
 	return baseEntry.Mode == object.ModeTree && resultEntry.Mode == object.ModeTree, cmp.Or(baseError, resultError)
 }
 
-// findMoveSources returns the directories above each file that side has deleted while it added one with the same name or content.
-func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID) (map[string]bool, error) {
+// findMoveSources applies filekey.FindMoveSources to each file that side has deleted while it added one with the same name or content.
+func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID, minFileCount int) (map[string]bool, error) {
 	if !m.Source.HasObject(side) {
 		return nil, ErrTipNotInSource
 	}
 	var deletions []gitstore.Change
-	isAddedName, isAddedContent := map[string]bool{}, map[oid.ID]bool{}
+	isAdded, isAddedName, isAddedContent := map[filekey.Key]bool{}, map[string]bool{}, map[oid.ID]bool{}
 	err := m.Source.DiffCommits(ctx, base, side, func(change gitstore.Change) error {
 		switch (gitstore.Entry{}) {
 		case change.New:
 			deletions = append(deletions, change)
 		case change.Old:
 			isAddedName[path.Base(change.Path)], isAddedContent[change.New.ID] = true, true
+			isAdded[filekey.FromPath(change.Path)] = true
 		}
 		return nil
 	})
-	directories := map[string]bool{}
+	var movedPaths []string
 	for _, deletion := range deletions {
 		if isAddedName[path.Base(deletion.Path)] || isAddedContent[deletion.Old.ID] {
-			addParentDirectories(directories, deletion.Path)
+			movedPaths = append(movedPaths, deletion.Path)
 		}
 	}
-	return directories, err
+	return filekey.FindMoveSources(movedPaths, isAdded, minFileCount), err
 }
 
 func addParentDirectories(directories map[string]bool, filePath string) {

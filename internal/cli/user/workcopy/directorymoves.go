@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -45,34 +46,33 @@ func (c *Copy) ListFilesInMovedDirectories(ctx context.Context, ours, theirs, me
 	return paths, nil
 }
 
-// findMovedDirectories selects the directories that tip lacks in their exact spelling, and from which
-// differences delete a file while they add one with the same name or content.
+// findMovedDirectories selects the directories that tip lacks in their exact spelling, and that filekey.FindMoveSources
+// selects. A file has moved if differences delete it while they add one with the same name or content.
 func (c *Copy) findMovedDirectories(tip oid.ID, differences []Difference) (map[string]bool, error) {
-	isAddedName, isAddedContent := map[string]bool{}, map[oid.ID]bool{}
+	isAdded, isAddedName, isAddedContent := map[filekey.Key]bool{}, map[string]bool{}, map[oid.ID]bool{}
 	for _, difference := range differences {
 		if difference.Old.IsAbsent() {
 			isAddedName[path.Base(difference.New.Path)], isAddedContent[difference.New.ID] = true, true
+			isAdded[filekey.FromPath(difference.New.Path)] = true
 		}
 	}
 	root, err := c.GetTreeID(tip)
 	if err != nil {
 		return nil, err
 	}
-	isMoved := map[string]bool{}
+	var movedPaths []string
 	for _, difference := range differences {
-		if !difference.New.IsAbsent() || (!isAddedName[path.Base(difference.Old.Path)] && !isAddedContent[difference.Old.ID]) {
-			continue
+		if difference.New.IsAbsent() && (isAddedName[path.Base(difference.Old.Path)] || isAddedContent[difference.Old.ID]) {
+			movedPaths = append(movedPaths, difference.Old.Path)
 		}
-		for _, directory := range listAncestorDirectories(difference.Old.Path) {
-			if _, isKnown := isMoved[directory]; isKnown {
-				break
-			}
-			entries, err := c.findEntries(root, directory)
-			if err != nil {
-				return nil, err
-			}
-			isMoved[directory] = !slices.ContainsFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree && entry.Path == directory })
+	}
+	isMoved := filekey.FindMoveSources(movedPaths, isAdded, filekey.MinMovedFileCount)
+	for directory := range isMoved {
+		entries, err := c.findEntries(root, directory)
+		if err != nil {
+			return nil, err
 		}
+		isMoved[directory] = !slices.ContainsFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree && entry.Path == directory })
 	}
 	return isMoved, nil
 }
