@@ -167,7 +167,7 @@ func TestCarryReportsTheRevertOfASquashedSetting(t *testing.T) {
 
 func TestMergeOfARestoredFunctionAmongRepeatedLinesHasNoConflict(t *testing.T) {
 	formatFunctions := func(names string) (text string) {
-		for _, name := range strings.Fields(names) {
+		for name := range strings.FieldsSeq(names) {
 			text += name + "()\n{\n    call_" + name + "();\n}\n\n"
 		}
 		return text
