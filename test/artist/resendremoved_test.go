@@ -103,3 +103,25 @@ func TestResendCopiesNoCommitThatTheServerHasRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestResendRepeatsAPushThatUndidARemovalInTheBackup(t *testing.T) {
+	t.Parallel()
+	for name, refspec := range map[string]string{"forced push": "+main:feature", "deletion": ":feature"} {
+		t.Run(name, func(t *testing.T) {
+			studio := startSingleReplicaStudio(t)
+			alice := studio.joinWithClone("alice", "a")
+			alice.RunGit("switch", "-c", "feature")
+			tip := alice.CommitFile("work.txt", "work\n")
+			alice.RunGit("push", "-u", "origin", "feature")
+			alice.RunGit("push", "origin", refspec)
+			restore := studio.createBackup()
+			alice.RunGit("push", "origin", "feature")
+			restore()
+
+			alice.runCausal("resend")
+
+			require.Equal(t, tip, studio.getTip("feature"))
+			alice.expectNothingToResend()
+		})
+	}
+}

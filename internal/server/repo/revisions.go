@@ -176,12 +176,17 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 	if _, wasReplaced := h.keys.BranchDeletion(refName).Get(h.view); !wasReplaced && isBranchRef(refName) {
 		return false, nil
 	}
+	removalCount := 0
 	for _, oldTip := range listOldTips()[refName] {
 		if _, isRetired := h.keys.RetiredTip(oldTip.id).Get(h.view); !isRetired {
 			continue // A recovery has discarded it.
 		}
-		if isContained, err := isCommitAncestor(h, id, oldTip.id); err != nil || isContained {
-			return isContained, err
+		isContained, err := isCommitAncestor(h, id, oldTip.id)
+		if isContained {
+			removalCount++
+		}
+		if err != nil || removalCount > max(pushed.EarlierRemovalCount, 0) {
+			return err == nil, err
 		}
 	}
 	return false, nil

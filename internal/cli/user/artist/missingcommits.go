@@ -45,6 +45,29 @@ func buildTipQuery(branch string, commit oid.ID) api.BranchRevision {
 	return api.BranchRevision{Ref: api.BranchRefPrefix + branch, Revision: commit.String()}
 }
 
+// buildPushedTipQuery is buildTipQuery without the recorded removals of commit that a later push of this clone has undone.
+func (c *refCheck) buildPushedTipQuery(ctx context.Context, branch string, commit oid.ID) (api.BranchRevision, error) {
+	query := buildTipQuery(branch, commit)
+	for _, update := range c.record.Updates {
+		if update.Ref != query.Ref || update.RemovedTip.IsZero() {
+			continue
+		}
+		isUndone := true
+		for _, tip := range []oid.ID{update.NewTip, update.RemovedTip} {
+			if isUndone = isUndone && !tip.IsZero() && c.workingCopy.HasObject(ctx, tip); isUndone {
+				var err error
+				if isUndone, err = c.workingCopy.IsAncestor(ctx, commit, tip); err != nil {
+					return query, err
+				}
+			}
+		}
+		if isUndone {
+			query.EarlierRemovalCount++
+		}
+	}
+	return query, nil
+}
+
 // selectMissingTips fills c.isMissingTip, and returns those refs. A tip that the clone pushed, or has kept since a
 // restore, must be on its own branch. For one that it only fetched, the commit on any branch is enough.
 func (c *refCheck) selectMissingTips(ctx context.Context, kept, tracked []workcopy.KeptRef) ([]workcopy.KeptRef, error) {
@@ -53,7 +76,10 @@ func (c *refCheck) selectMissingTips(ctx context.Context, kept, tracked []workco
 	for index, ref := range refs {
 		queries[index] = api.BranchRevision{Branch: ref.Branch, Revision: ref.Commit.String()}
 		if c.isPushed(ref) || (index < len(kept) && ref.Kind == workcopy.KeptLost) {
-			queries[index] = buildTipQuery(ref.Branch, ref.Commit)
+			var err error
+			if queries[index], err = c.buildPushedTipQuery(ctx, ref.Branch, ref.Commit); err != nil {
+				return nil, err
+			}
 		}
 	}
 	isMissing, err := findMissingRevisions(ctx, c.server, queries)

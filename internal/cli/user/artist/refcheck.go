@@ -241,7 +241,15 @@ func (c *refCheck) findStoredAncestor(ctx context.Context, branch string) (oid.I
 	if err != nil {
 		return oid.Zero, err
 	}
-	queries := mapSlice(ancestors, func(commit oid.ID) api.BranchRevision { return buildTipQuery(branch, commit) })
+	queries := make([]api.BranchRevision, len(ancestors))
+	for index, commit := range ancestors {
+		queries[index] = buildTipQuery(branch, commit)
+		if c.isMissingTip[branchCommit{branch, commit}] {
+			if queries[index], err = c.buildPushedTipQuery(ctx, branch, commit); err != nil {
+				return oid.Zero, err
+			}
+		}
+	}
 	isMissing, err := findMissingRevisions(ctx, c.server, queries)
 	if index := slices.IndexFunc(queries, func(query api.BranchRevision) bool { return !isMissing[query] }); index >= 0 {
 		return ancestors[index], err
