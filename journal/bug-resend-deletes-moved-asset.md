@@ -8,4 +8,6 @@
 
 **Fix.** It is replaced by the parent's version of the move's source. The first attempt detected the commit's moves once per file, which is quadratic in a large move.
 
-**Test.** `TestResendKeepsTheEarlierVersionOfAMovedAssetWhoseEditIsAbsent`.
+**Regression.** The same function omits retracted edits, so a retracted move kept its source and got its destination too. A second tester found that. Only lost versions follow a move now.
+
+**Tests.** `TestResendKeepsTheEarlierVersionOfAMovedAssetWhoseEditIsAbsent`, `TestResendOmitsBothEndsOfARetractedMove`.

@@ -125,3 +125,23 @@ func TestResendRepeatsAPushThatUndidARemovalInTheBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestResendOmitsBothEndsOfARetractedMove(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("mv", harbor, bay)
+	alice.WriteFile(notes, "new\n")
+	alice.runCausal("submit", "-m", "Move the harbor")
+	alice.runCausal("retract", harbor)
+	bob.edit(harbor, "harbor v1")
+	restore()
+	bob.runCausal("resend")
+
+	alice.runCausal("resend")
+
+	studio.expectPushed("props", notes, "new\n")
+	studio.expectPushed("props", harbor, "harbor v0")
+	require.Empty(t, alice.RunGit("ls-tree", studio.getTip("props"), bay))
+}

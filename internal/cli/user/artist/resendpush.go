@@ -23,7 +23,7 @@ func (r *resender) pushMissingCommits(
 	sendsOriginals := len(isOmitted) == 0 || len(isOmitted) == len(work.rebuilt) && len(work.absentDrafts) == 0
 	commit := work.Commit
 	if len(work.absentDrafts) > 0 {
-		copies, err := r.workingCopy.CopyWithoutVersions(ctx, commit, work.absentDrafts)
+		copies, err := r.workingCopy.CopyWithoutLostVersions(ctx, commit, work.absentDrafts)
 		if err != nil {
 			return tip, err
 		}
@@ -141,8 +141,13 @@ func (r *resender) pushAvailableVersions(
 		return oid.Zero, err
 	}
 	lastPaths, olderPaths, err := r.splitVersions(commit, slices.Concat(lostVersions, work.absentDrafts))
-	if omitted := slices.Concat(lostVersions, retractedVersions); err == nil && len(omitted) > 0 {
-		commit, err = r.workingCopy.OmitVersions(ctx, commit, omitted)
+	if err == nil && len(retractedVersions) > 0 {
+		commit, err = r.workingCopy.OmitVersions(ctx, commit, retractedVersions)
+	}
+	if err == nil && len(lostVersions) > 0 {
+		var copies map[oid.ID]oid.ID
+		copies, err = r.workingCopy.CopyWithoutLostVersions(ctx, commit, lostVersions)
+		commit = cmp.Or(copies[commit], commit)
 	}
 	if err != nil {
 		return oid.Zero, err

@@ -20,14 +20,23 @@ func (c *Copy) ListIntroducedPointerFiles(ctx context.Context, tip oid.ID) ([]Po
 }
 
 // OmitVersions copies the unpushed ancestors of tip, and returns the copy of tip. Where a
-// commit has one of versions, its copy has its first parent's version of that asset instead.
+// commit has one of versions, its copy has the version of its first parent instead.
 func (c *Copy) OmitVersions(ctx context.Context, tip oid.ID, versions []File) (oid.ID, error) {
-	copies, err := c.CopyWithoutVersions(ctx, tip, versions)
+	copies, err := c.copyWithoutVersions(ctx, tip, versions, func(_ context.Context, _, parentCopy oid.ID, files []File) ([]File, error) {
+		return c.LookUpFiles(parentCopy, listFilePaths(files))
+	})
 	return cmp.Or(copies[tip], tip), err
 }
 
-// CopyWithoutVersions is OmitVersions, and returns the copy of each commit that changes.
-func (c *Copy) CopyWithoutVersions(ctx context.Context, tip oid.ID, versions []File) (map[oid.ID]oid.ID, error) {
+// CopyWithoutLostVersions is OmitVersions, except that a move keeps its asset's earlier version. It returns the copy of each commit that changes.
+func (c *Copy) CopyWithoutLostVersions(ctx context.Context, tip oid.ID, versions []File) (map[oid.ID]oid.ID, error) {
+	return c.copyWithoutVersions(ctx, tip, versions, c.listEarlierVersions)
+}
+
+func (c *Copy) copyWithoutVersions(
+	ctx context.Context, tip oid.ID, versions []File,
+	listReplacements func(ctx context.Context, commit, parentCopy oid.ID, files []File) ([]File, error),
+) (map[oid.ID]oid.ID, error) {
 	isOmitted, isAffected := map[File]bool{}, map[string]bool{}
 	for _, version := range versions {
 		isOmitted[version], isAffected[version.Path] = true, true
@@ -51,7 +60,7 @@ func (c *Copy) CopyWithoutVersions(ctx context.Context, tip oid.ID, versions []F
 		if err != nil {
 			return nil, err
 		}
-		inherited, err := c.listEarlierVersions(ctx, id, getFirst(parents), slices.DeleteFunc(files, func(file File) bool { return !isOmitted[file] }))
+		inherited, err := listReplacements(ctx, id, getFirst(parents), slices.DeleteFunc(files, func(file File) bool { return !isOmitted[file] }))
 		if err != nil {
 			return nil, err
 		}
@@ -83,6 +92,10 @@ func (c *Copy) listEarlierVersions(ctx context.Context, commit, parentCopy oid.I
 	for index := 0; index < len(files) && err == nil; index++ {
 		filePath := files[index].Path
 		source := cmp.Or(sources[filekey.FromPath(filePath)]...)
+		// A source whose redirector is omitted gets the asset back.
+		if key := filekey.FromPath(source); !filesByKey[key].IsAbsent() && len(sources[key]) == 0 {
+			source = ""
+		}
 		if earlier[index], err = c.LookUpFile(parentCopy, cmp.Or(source, filePath)); source != "" {
 			earlier[index].Path = filePath
 		}
