@@ -26,9 +26,13 @@ The base is the newest version that both sides have had. A GUID that exists nowh
 - The sidecar of a new script or directory, which the plan never resets, kept the edit of a deleted one.
 - A move of 1,000 edited sidecars started 8,051 Git processes. A pure move that Git has merged is now skipped, and the same submit starts 63.
 - A stock `git pull` was not checked. After setup, its merge now stops and advises `git causal merge`.
+- In a chain of two renames, Git's wrong destination kept a copy of the edit. Resetting every added sidecar with a new GUID then broke a move whose GUID was generated again.
+- Where Git saw no rename at all, its conflict at the old path stayed, and the advice published an orphan.
 
-**Open.** A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook.
+**Open.** A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook. No fix was tried for two more cases:
+the revert of a squashed setting at a reused path, which is in neither side's diff, and a carried move with two destinations of one GUID.
 
-**Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed.
+**Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed. A sidecar that one side
+edits and the other both moves and rewrites takes seven Git processes: 19 s for 300 of them on a loaded machine.
 
 **Tests.** Those of `test/artist/movedsidecar_test.go`.

@@ -9,7 +9,7 @@
 | `TestFullReplicaKeepsServingItsProvisionalPushes` | By the logs' times: an election made the majority's push provisional too, so the full replica replayed first | It waits for that push to commit |
 | `TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles` | Its pack took longer than a lock may wait | It repeats the lock after `unavailable`. `behind` still fails it |
 | `TestGrantWhoseClientIsGoneIsWithdrawn` | By the logs' times: the follower noticed the cut before the request, and proposed nothing | After `no_quorum` it heals the links and starts again. It passes with the request delayed until the quorum is lost |
-| `TestMixedCatchesChecksThatHideHoldersOrMissingEdits` | By reading: its run of 500 ms ended before a relevant check was answered | It runs until any violation is reported, which must be the expected one |
+| `TestMixedCatchesChecksThatHideHoldersOrMissingEdits` | By reading: its run of 500 ms ended before a relevant check was answered | It runs until the proxy has changed a reply. Repeating every run without a violation was weaker, a reviewer found |
 
 **A cause in the product.** Elections did not end while log writes took 400 ms or more: see [bug-election-livelock-on-slow-disks.md](bug-election-livelock-on-slow-disks.md).
 The logs of the CI failures are gone, so it is not proven that this caused them. These guesses were wrong:

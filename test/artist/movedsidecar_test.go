@@ -281,3 +281,67 @@ func TestKnownIssueStockRebaseGivesASettingToAnotherAsset(t *testing.T) {
 	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(bayMeta) == formatSettings(harborGUID, 0, 32), output)
 	bob.expectFile(harborMeta, formatSettings(otherGUID, 0, 32))
 }
+
+func TestSidecarEditFollowsAnAssetThatIsMovedOntoAnother(t *testing.T) {
+	t.Parallel()
+	const docksMeta = docks + ".meta"
+	for name, keepsDocks := range map[string]bool{"which has moved on": true, "which is deleted": false} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			alice.CommitFile(docksMeta, formatSettings(otherGUID, 0, 1024))
+			alice.runCausal("submit")
+			bob.RunGit("pull")
+			combineWithSetting("setting last", alice, bob, func() {
+				alice.moveWithSidecar(docks, bay)
+				alice.moveWithSidecar(harbor, docks)
+				if !keepsDocks {
+					alice.RunGit("rm", "--force", bay, bayMeta)
+				}
+			})
+
+			bob.runCausal("submit")
+
+			s.expectPushed("main", docksMeta, formatSettings(harborGUID, 0, 32))
+			require.Empty(t, bob.RunGit("ls-tree", "origin/main", harborMeta))
+			if keepsDocks {
+				s.expectPushed("main", bayMeta, formatSettings(otherGUID, 0, 1024))
+			}
+		})
+	}
+}
+
+func TestSidecarEditFollowsAnAssetThatWasMovedWithANewGUID(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.moveWithSidecar(harbor, bay)
+		alice.WriteFile(bayMeta, formatSettings(otherGUID, 0, 1024))
+	})
+
+	bob.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(otherGUID, 0, 32))
+}
+
+func TestKnownIssueMergeDropsTheRevertOfASquashedSettingIfThePathIsReused(t *testing.T) {
+	_, alice, bob := squashSettingAndMove(t, true)
+	bob.submitSettings(0, 1024)
+
+	output, err := alice.TryRun("git", "causal", "merge", "props")
+
+	testcluster.FailIfFixed(t, err != nil || alice.ReadFile(bayMeta) == formatSettings(harborGUID, 0, 1024), output)
+	alice.expectFile(bayMeta, formatSettings(harborGUID, 0, 32))
+}
+
+func TestKnownIssueCarryOfAMoveBesideACopyWithTheSameGUIDDropsASetting(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.moveWithSidecar(harbor, bay)
+	alice.Run("sh", "-c", "cp "+bay+" Maps/Copy.umap && cp "+bayMeta+" Maps/Copy.umap.meta")
+	alice.runCausal("submit", "-m", "Move and copy the harbor", "Maps")
+	bob.submitSettings(0, 32)
+
+	output := bob.runCausal("lock", "--take", harbor)
+
+	testcluster.FailIfFixed(t, strings.Contains(output, "Not taken") || bob.ReadFile(bayMeta) == formatSettings(harborGUID, 0, 32), output)
+	bob.expectFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+}

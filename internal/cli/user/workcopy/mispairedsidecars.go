@@ -3,15 +3,16 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/oid"
 )
 
-// restoreNewSidecars takes edits out of the sidecars of new assets, which Git has taken for renames of the edited ones.
+// restoreAddedSidecars takes edits out of the sidecars of other assets, which Git has taken for renames of the edited ones.
 // The edit of a deleted sidecar is then the conflict that it would have been without that.
-func (m *sidecarMerger) restoreNewSidecars(edits []displacedEdit) error {
+func (m *sidecarMerger) restoreAddedSidecars(edits []displacedEdit) error {
 	if m.merge.IsCommitted && len(m.deletedEdits) > 0 {
 		return nil
 	}
@@ -21,16 +22,12 @@ func (m *sidecarMerger) restoreNewSidecars(edits []displacedEdit) error {
 			continue
 		}
 		for guid, versions := range m.versionsBySide[mover] {
-			if guid == "" || len(versions.removed) > 0 {
-				continue
-			}
 			for _, added := range versions.added {
-				isChanged, err := m.hasForeignEdit(added, mover)
-				if err != nil {
-					return err
+				if guid == "" || isPlanned(added.Path) || m.isSettled(added.Path) {
+					continue
 				}
-				if isChanged && !isPlanned(added.Path) && !m.isSettled(added.Path) {
-					m.sources = append(m.sources, added)
+				if err := m.restoreAddedSidecar(added, mover, versions.removed); err != nil {
+					return err
 				}
 			}
 		}
@@ -41,14 +38,35 @@ func (m *sidecarMerger) restoreNewSidecars(edits []displacedEdit) error {
 	return nil
 }
 
-// hasForeignEdit reports whether the result differs from added, a file that only side has.
-func (m *sidecarMerger) hasForeignEdit(added File, side oid.ID) (bool, error) {
+// restoreAddedSidecar resets added, a version of mover, if the other side has not changed its asset's sidecar.
+// origins are the base's sidecars with its GUID.
+func (m *sidecarMerger) restoreAddedSidecar(added File, mover oid.ID, origins []File) error {
+	editor := m.merge.getOtherSide(mover)
 	current, currentError := m.LookUpInTree(m.Tree, added.Path)
-	versions, err := m.LookUpVersions(added.Path, m.base, m.merge.getOtherSide(side))
-	if err := cmp.Or(currentError, err); err != nil {
-		return false, err
+	versions, versionsError := m.LookUpVersions(added.Path, m.base, editor)
+	editorOrigins, err := m.LookUpFiles(editor, listFilePaths(origins))
+	if err := cmp.Or(currentError, versionsError, err); err != nil {
+		return err
 	}
-	return !current.IsAbsent() && current.ID != added.ID && versions[0].IsAbsent() && versions[1].IsAbsent(), nil
+	isChanged := !current.IsAbsent() && current.ID != added.ID && versions[0].IsAbsent() && versions[1].IsAbsent()
+	if !isChanged || !slices.Equal(origins, editorOrigins) || len(origins) > 0 && m.isCorrected(added.Path) {
+		return nil
+	}
+	owner, err := m.LookUpFile(mover, trimSidecarSuffix(added.Path))
+	if err != nil {
+		return err
+	}
+	// An asset that is moved outside its editor gets a new GUID, and Git's rename is then right.
+	index := slices.IndexFunc(m.deletedEdits, func(edited File) bool {
+		earlier, err := m.LookUpFile(editor, trimSidecarSuffix(edited.Path))
+		return err == nil && (path.Base(edited.Path) == path.Base(added.Path) || !owner.IsAbsent() && earlier.ID == owner.ID)
+	})
+	if len(origins) == 0 && index >= 0 {
+		m.deletedEdits = slices.Delete(m.deletedEdits, index, index+1)
+	} else {
+		m.sources = append(m.sources, added)
+	}
+	return nil
 }
 
 // restoreRevertConflicts keeps the conflict of a revert at the new path of a moved sidecar. The server's plan

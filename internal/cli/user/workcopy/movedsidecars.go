@@ -77,7 +77,7 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 		err = m.mergeEdit(ctx, edits[index])
 	}
 	if err == nil {
-		err = m.restoreNewSidecars(edits)
+		err = m.restoreAddedSidecars(edits)
 	}
 	if err == nil {
 		err = m.restoreRevertConflicts(ctx)
@@ -179,8 +179,14 @@ func (m *sidecarMerger) findVersions(ctx context.Context, side oid.ID, guid stri
 
 func (m *sidecarMerger) mergeEdit(ctx context.Context, edit displacedEdit) error {
 	result, err := m.LookUpInTree(m.Tree, edit.edited.Path)
-	if err != nil || m.ReadGUID(ctx, result) == edit.guid {
-		return err // The edit has stayed at its path, perhaps in a conflict.
+	owner, ownerError := m.LookUpInTree(m.Tree, trimSidecarSuffix(edit.edited.Path))
+	if err := cmp.Or(err, ownerError); err != nil {
+		return err
+	}
+	// Git reports an edit and a delete if the move has rewritten most of the sidecar, or has replaced another one.
+	isOrphan := result == edit.edited && edit.other.IsAbsent() && owner.IsAbsent() && m.isConflict(result.Path) && !m.merge.IsCommitted
+	if !isOrphan && m.ReadGUID(ctx, result) == edit.guid {
+		return nil // The edit has stayed at its path, perhaps in a conflict.
 	}
 	versions, err := m.findVersions(ctx, edit.mover, edit.guid)
 	if err != nil {
@@ -231,7 +237,7 @@ func (m *sidecarMerger) mergeIntoDestination(ctx context.Context, edit displaced
 			return err
 		}
 	}
-	if !edit.other.IsAbsent() && !atSource.IsAbsent() && atSource != edit.other && m.ReadGUID(ctx, atSource) == m.ReadGUID(ctx, edit.other) {
+	if !atSource.IsAbsent() && atSource != edit.other && (edit.other.IsAbsent() && atSource == edit.edited || m.ReadGUID(ctx, atSource) == m.ReadGUID(ctx, edit.other)) {
 		m.sources = append(m.sources, edit.other)
 	}
 	return nil

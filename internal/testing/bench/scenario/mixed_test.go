@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,15 +40,21 @@ func TestMixedChecksEveryKindOfTraffic(t *testing.T) {
 	runBenchmark(t, bed, "crunch", Options{}) // It must find the branches that mixed left.
 }
 
-// replaceInReplies applies replacer to the replies of one route.
-func replaceInReplies(t *testing.T, bed *testbed.Testbed, route string, replacer *strings.Replacer) {
+// replaceInReplies applies replacer to the replies of one route. The result becomes true when it has changed one.
+func replaceInReplies(t *testing.T, bed *testbed.Testbed, route string, replacer *strings.Replacer) *atomic.Bool {
 	t.Helper()
+	var isChanged atomic.Bool
 	modifyReplies(t, bed, route, func(response *http.Response) error {
 		body, err := io.ReadAll(response.Body)
-		response.Body = io.NopCloser(strings.NewReader(replacer.Replace(string(body))))
+		replaced := replacer.Replace(string(body))
+		if replaced != string(body) {
+			isChanged.Store(true)
+		}
+		response.Body = io.NopCloser(strings.NewReader(replaced))
 		response.Header.Del("Content-Length")
 		return err
 	})
+	return &isChanged
 }
 
 // modifyReplies routes the driver through proxies that call modify on the replies of one route.
@@ -82,14 +89,14 @@ func TestMixedCatchesChecksThatHideHoldersOrMissingEdits(t *testing.T) {
 		"without naming the holder": strings.NewReplacer(`"lock":`, `"unknown":`),
 		"named no missing revision": strings.NewReplacer(`_behind":true`, `_behind":false`),
 	} {
-		replaceInReplies(t, bed, "files/check", replacer)
+		isChanged := replaceInReplies(t, bed, "files/check", replacer)
 		// On a stalled machine, a run can end before any check of a locked or edited file is answered.
 		var violations []string
-		testcluster.WaitUntil(t, "a run reports a violation", func() bool {
+		testcluster.WaitUntil(t, "the proxy has changed a reply", func() bool {
 			result, err := bed.Run(t.Context(), bed.Scale.MixedWorkload)
 			require.NoError(t, err)
 			violations = result.Violations.Examples
-			return len(violations) > 0
+			return isChanged.Load()
 		})
 		require.Contains(t, strings.Join(violations, "\n"), expectedText)
 	}
