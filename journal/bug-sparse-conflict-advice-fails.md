@@ -6,6 +6,6 @@
 
 **Cause.** `git add` had removed the path from the index, and newer Git refuses an unknown path after `--include`.
 
-**Fix.** After `git add`, the printed commit names no path.
+**Fix.** The advice is `git update-index --add --remove PATH && git commit`. The first attempt kept `git add --sparse`, which a second tester showed to refuse a delete outside the cone.
 
-**Test.** `TestAdviceOfAConflictInASparseCloneCanKeepADelete`, which failed only with the newer Git.
+**Test.** `TestAdviceOfAConflictInASparseCloneCanKeepADelete`.

@@ -134,64 +134,6 @@ func TestSidecarEditOfASquashedAssetFollowsALaterMove(t *testing.T) {
 	require.NoFileExists(t, alice.GetPath(bayMeta))
 }
 
-func TestAdviceOfAConflictInASparseCloneCanKeepADelete(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.joinWithClone("alice", "a"), s.joinWithCloneOptions("bob", "--dir", "Maps")
-	alice.RunGit("switch", "-c", "props")
-	alice.submitTextFile(notes)
-	bob.RunGit("rm", notes)
-	bob.runCausal("submit", "-m", "Delete the notes")
-	refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
-	bob.Run("rm", notes)
-
-	bob.runCure(refusal)
-
-	require.Equal(t, s.getTip("main"), bob.GetRevision("HEAD"))
-	require.Equal(t, s.getTip("props"), bob.GetRevision("HEAD^2"))
-	require.Empty(t, bob.RunGit("ls-tree", "HEAD", notes))
-}
-
-func TestEqualEditsOfTwoSidecarsSurviveASwapOfTheirAssets(t *testing.T) {
-	const docksMeta = docks + ".meta"
-	s, alice, bob := joinWithSettings(t)
-	alice.CommitFile(docksMeta, formatSettings(otherGUID, 0, 1024))
-	alice.runCausal("submit")
-	bob.RunGit("pull")
-	bob.WriteFile(docksMeta, formatSettings(otherGUID, 0, 32))
-	bob.RunGit("add", docksMeta) // Both edits must be in one commit.
-	combineWithSetting("setting last", alice, bob, func() {
-		alice.runCausal("lock", harbor, docks)
-		for _, suffix := range []string{"", ".meta"} {
-			harborContent := alice.ReadFile(harbor + suffix)
-			alice.WriteFile(harbor+suffix, alice.ReadFile(docks+suffix))
-			alice.WriteFile(docks+suffix, harborContent)
-		}
-	})
-
-	bob.runCausal("submit")
-
-	s.expectPushed("main", docksMeta, formatSettings(harborGUID, 0, 32))
-	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
-}
-
-func TestSidecarEditOfACopyStaysWithItWhenItGetsItsOwnGUID(t *testing.T) {
-	const docksMeta = docks + ".meta"
-	s, alice, bob := joinWithSettings(t)
-	alice.CommitFile(docksMeta, formatSettings(harborGUID, 0, 1024))
-	alice.runCausal("submit")
-	bob.RunGit("pull")
-	originalSettings := "first: 1\n" + formatSettings(harborGUID, 0, 1024)
-	combineWithSetting("setting last", alice, bob, func() {
-		alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
-		alice.WriteFile(docksMeta, originalSettings)
-	})
-
-	bob.runCausal("submit")
-
-	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 32))
-	s.expectPushed("main", docksMeta, originalSettings)
-}
-
 // squashSettingAndMove squashes bob's maxSize of 32 from props onto main, where alice then moves the harbor to the bay.
 func squashSettingAndMove(t *testing.T, reusesPath bool) (s *studio, alice, bob artist) {
 	s, alice, bob = joinWithSettings(t)

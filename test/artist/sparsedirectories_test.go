@@ -79,3 +79,29 @@ func TestNewSubdirectoryDoesNotHideASaveOverAnUnseenVersion(t *testing.T) {
 
 	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit"), "--overwrite-unseen")
 }
+
+func TestAdviceOfAConflictInASparseCloneCanKeepADelete(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"Maps/readme.txt", "Props/readme.txt"} {
+		t.Run(path, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.submitTextFile(path)
+			bob := s.joinWithCloneOptions("bob", "--dir", "Maps")
+			alice.RunGit("switch", "-c", "props")
+			alice.CommitFile(path, "edited\n")
+			alice.runCausal("submit")
+			bob.RunGit("rm", "--sparse", path)
+			bob.RunGit("commit", "-m", "Delete the text")
+			bob.runCausal("submit")
+			refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
+			bob.Run("rm", path)
+
+			bob.runCure(refusal)
+
+			require.Equal(t, s.getTip("main"), bob.GetRevision("HEAD"))
+			require.Equal(t, s.getTip("props"), bob.GetRevision("HEAD^2"))
+			require.Empty(t, bob.RunGit("ls-tree", "HEAD", path))
+		})
+	}
+}

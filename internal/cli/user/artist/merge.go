@@ -363,8 +363,9 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if job.isSquash {
 		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
 	}
-	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone.
-		commit = "git add --sparse -- " + explain.QuotePathspecs(textConflicts...) + " && " + strings.TrimSpace(commit)
+	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone, and "git add" no delete there.
+		paths := explain.QuotePaths(mapSlice(textConflicts, s.workingCopy.GetRelativePath)...)
+		commit = "git update-index --add --remove -- " + paths + " && " + strings.TrimSpace(commit)
 	} else {
 		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	}
