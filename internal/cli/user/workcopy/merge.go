@@ -24,8 +24,9 @@ const lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B ||
 // just written. It then asks the server for that blob, and fails without a change. The next attempt finds it.
 const maxMergeAttempts = 2
 
+// withLineDriver also overrides the user's rename settings. Without rename detection, an edited sidecar would stay at its asset's old path.
 func (c *Copy) withLineDriver() gitcli.Runner {
-	return c.Git.WithSetting("merge.lfs.driver", lineDriver).WithSetting("merge.directoryRenames", "false")
+	return c.Git.WithSetting("merge.lfs.driver", lineDriver).WithSetting("merge.renames", "true").WithSetting("merge.directoryRenames", "false")
 }
 
 // Merge is Git's automatic merge of two commits.
