@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestSidecarEditFollowsAMoveWithRenameDetectionDisabled(t *testing.T) {
@@ -32,4 +34,45 @@ func TestSidecarEditFollowsAMoveWithRenameDetectionDisabled(t *testing.T) {
 			})
 		}
 	}
+}
+
+// replaceHarborBesideSetting has alice submit the harbor's delete and a new asset with a similar sidecar, and bob commit a setting of the harbor.
+func replaceHarborBesideSetting(t *testing.T) (s *studio, bob artist) {
+	s, alice, bob := joinWithSettings(t)
+	alice.runCausal("lock", harbor)
+	alice.RunGit("rm", harbor, harborMeta)
+	alice.WriteFile(bay, "a new asset")
+	alice.WriteFile(bayMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit", "-m", "Replace the harbor")
+	bob.CommitFile(harborMeta, formatSettings(harborGUID, 0, 32))
+	return s, bob
+}
+
+func TestStockMergeStopsBeforeItAppliesASidecarEditToAnotherAsset(t *testing.T) {
+	s, bob := replaceHarborBesideSetting(t)
+
+	cures := listCures(bob.RunExpectingFailure("to another asset", "git", "pull", "--no-rebase"))
+	bob.Run("sh", "-c", cures[0]+" && git causal submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestStockMergeAppliesASidecarEditToItsMovedAsset(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	alice.moveWithSidecar(harbor, bay)
+	alice.runCausal("submit", "-m", "Move the harbor")
+	bob.CommitFile(harborMeta, formatSettings(harborGUID, 0, 32))
+
+	bob.RunGit("pull", "--no-rebase")
+
+	require.Equal(t, formatSettings(harborGUID, 0, 32), bob.ReadFile(bayMeta))
+}
+
+func TestKnownIssueStockRebaseAppliesASidecarEditToAnotherAsset(t *testing.T) {
+	_, bob := replaceHarborBesideSetting(t)
+
+	bob.RunGit("pull", "--rebase")
+
+	sidecar := bob.ReadFile(bayMeta)
+	testcluster.FailIfFixed(t, sidecar != formatSettings(otherGUID, 0, 32), sidecar)
 }

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 )
@@ -56,33 +58,59 @@ func (c *Copy) recordSavesOutsideCone(ctx context.Context) error {
 
 // keepEntriesOutsideCone makes each checked-out file outside the cone, except those in updated, look edited in the temporary
 // tree of git. Git would otherwise set its bit skip-worktree, which hides a delete and drops the file's status.
-func (c *Copy) keepEntriesOutsideCone(ctx context.Context, git gitcli.Runner, updated fileSnapshot) (keptCount int, _ error) {
+func (c *Copy) keepEntriesOutsideCone(ctx context.Context, git gitcli.Runner, updated fileSnapshot) (keptPaths []string, _ error) {
 	if !c.IsSparse() {
-		return 0, nil
+		return nil, nil
 	}
 	cone, err := c.ReadCone(ctx)
 	if errors.Is(err, ErrSparsePatterns) {
-		return 0, nil
+		return nil, nil
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
 		_, isUpdated := updated[file.Path]
 		return file.HasFileStatus() && !isUpdated && !cone.HasFile(file.Path)
 	})
 	if err != nil || len(indexed) == 0 {
-		return 0, err
+		return nil, err
 	}
 	// A file at the path of an omitted entry would clear that bit.
 	files, err := listCheckedOutFiles(ctx, git)
 	for index := 0; index < len(files) && err == nil; index++ {
 		if _, isKept := indexed[files[index].Path]; isKept {
-			keptCount++
+			keptPaths = append(keptPaths, files[index].Path)
 			err = os.MkdirAll(filepath.Join(git.Directory, filepath.FromSlash(files[index].Path)), 0o777)
 		}
 	}
-	return keptCount, err
+	return keptPaths, err
+}
+
+// checkOutPartners writes, in the temporary tree of git, those of files that are on disk as the asset or the sidecar of one of
+// keptPaths. Git omits them, and an editor would then generate another GUID for the asset, or delete the sidecar.
+func (c *Copy) checkOutPartners(ctx context.Context, git gitcli.Runner, files []File, keptPaths []string) error {
+	isKept, hasKeptSidecar := map[string]bool{}, map[string]bool{}
+	for _, path := range keptPaths {
+		if c.IsOnDisk(path) {
+			isKept[path] = true
+			hasKeptSidecar[trimSidecarSuffix(path)] = hasKeptSidecar[trimSidecarSuffix(path)] || chain.CanHaveGUID(path)
+		}
+	}
+	var input strings.Builder
+	for _, file := range files {
+		isPartner := hasKeptSidecar[file.Path] || chain.CanHaveGUID(file.Path) && isKept[trimSidecarSuffix(file.Path)]
+		if isPartner && file.Mode.IsRegular() && c.IsOnDisk(file.Path) {
+			input.WriteString(file.Path + "\x00")
+		}
+	}
+	if input.Len() == 0 {
+		return nil
+	}
+	if err := git.WithInput(input.String()).Run(ctx, "update-index", "--no-skip-worktree", "-z", "--stdin"); err != nil {
+		return err
+	}
+	return git.WithInput(input.String()).Run(ctx, "checkout-index", "--index", "--force", "-z", "--stdin")
 }
 
 // checkOutOmittedAttributes writes the attributes files that apply to paths and that the sparse checkout

@@ -91,14 +91,17 @@ func (c *Copy) planUpdate(ctx context.Context, tree oid.ID, discarded Inventory)
 		}
 		files = slices.DeleteFunc(files, func(file File) bool { _, isUpdated := write.snapshot[file.Path]; return !isUpdated })
 		arguments = []string{"-m", cmp.Or(source, object.EmptyTreeID).String(), tree.String()}
-		keptCount, err := c.keepEntriesOutsideCone(ctx, git, write.snapshot)
+		keptPaths, err := c.keepEntriesOutsideCone(ctx, git, write.snapshot)
 		if err != nil {
 			return nil, err
 		}
-		if keptCount > 0 {
+		if len(keptPaths) > 0 {
 			arguments = slices.Insert(arguments, 0, "--quiet") // Git would report each of them as an error.
 		}
-		return files, c.runReadTree(ctx, git, arguments...)
+		if err := c.runReadTree(ctx, git, arguments...); err != nil {
+			return nil, err
+		}
+		return files, c.checkOutPartners(ctx, git, files, keptPaths)
 	}
 	return write, err
 }
