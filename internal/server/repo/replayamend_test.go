@@ -204,3 +204,28 @@ func TestKnownIssueReplayCombinesACommitWithItsRewordedAndRebasedAmend(t *testin
 
 	testcluster.FailIfFixed(t, !strings.Contains(files, "removed.txt"), files)
 }
+
+func TestKnownIssueReplayTakesAnIndependentCommitOfTheSameSecondForAnAmend(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	commitSibling := func(path string) string {
+		bob.Run("sh", "-c", `git reset --hard origin/main && echo "$1" > "$1" && git add "$1" &&
+			GIT_AUTHOR_DATE="1700000000 +0000" GIT_COMMITTER_DATE="1700000000 +0000" git commit -m "$1"`, "sh", path)
+		return bob.GetRevision("HEAD")
+	}
+	first, second := commitSibling("first.txt"), commitSibling("second.txt")
+	cutOffReplicaC(cluster)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	bob.RunGit("push", repository.GetURL("a"), first+":refs/for/main")
+	pushProvisionally(t, bob, second+":refs/for/main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("fetch")
+	files := bob.RunGit("ls-tree", "--name-only", "origin/main")
+	testcluster.FailIfFixed(t, strings.Contains(files, "second.txt"), files)
+	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "another version of commit")
+}
