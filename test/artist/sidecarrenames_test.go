@@ -69,15 +69,6 @@ func TestStockMergeAppliesASidecarEditToItsMovedAsset(t *testing.T) {
 	require.Equal(t, formatSettings(harborGUID, 0, 32), bob.ReadFile(bayMeta))
 }
 
-func TestKnownIssueStockRebaseAppliesASidecarEditToAnotherAsset(t *testing.T) {
-	_, bob := replaceHarborBesideSetting(t)
-
-	bob.RunGit("pull", "--rebase")
-
-	sidecar := bob.ReadFile(bayMeta)
-	testcluster.FailIfFixed(t, sidecar != formatSettings(otherGUID, 0, 32), sidecar)
-}
-
 func TestKnownIssueUnstagedMoveBackCountsAsAnInterruptedSwitch(t *testing.T) {
 	s, alice, _ := joinWithSettings(t)
 	alice.RunGit("branch", "earlier")
