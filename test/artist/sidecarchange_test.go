@@ -394,3 +394,36 @@ func TestSubmitOfAMergeWithACarriedSettingConflictsWithItsPushedRevert(t *testin
 	s.resolveSettings(bob, bob.expectRefusal(exitLocalEdits, "merge"), 0, 1024)
 	s.expectPushed("props", harbor, "harbor v3")
 }
+
+func TestCarryReplacesTheSidecarOfARetractedAssetAtTheSamePath(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.CommitFile(pier+".meta", formatSettings(harborGUID, 0, 1024))
+	alice.CommitFile(pier, "alice's pier")
+	alice.runCausal("submit")
+	s.join("admin", "a").runCausal("retract", "--branch", "props", "--reason", "abandoned", pier)
+	bob.CommitFile(pier+".meta", formatSettings(otherGUID, 0, 512))
+	bob.CommitFile(pier, "bob's pier")
+	bob.runCausal("submit")
+
+	output := alice.runCausal("lock", "--sync", pier)
+
+	require.NotContains(t, output, "Not taken")
+	alice.expectFile(pier, "bob's pier")
+	alice.expectFile(pier+".meta", formatSettings(otherGUID, 0, 512))
+}
+
+func TestCarryReportsTwoSidecarsThatWereAddedForOneAsset(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.submitSettings(0, 1024)
+	bob.WriteFile(harborMeta, formatSettings(otherGUID, 0, 512))
+	bob.RunGit("add", harborMeta)
+	bob.edit(harbor, "harbor v1")
+
+	require.Contains(t, alice.runCausal("lock", "--sync", harbor), "Not taken")
+
+	alice.expectFile(harborMeta, formatSettings(harborGUID, 0, 1024))
+}

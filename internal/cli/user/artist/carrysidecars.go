@@ -77,8 +77,8 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	if err != nil {
 		return false, err
 	}
-	if m.isOtherAsset(ctx, ownerKey, linked, ours, file.File) {
-		return true, nil
+	if isOther, err := m.isOtherAsset(ctx, mergeBase, ownerKey, linked, ours, file.File); err != nil || isOther {
+		return true, err
 	}
 	theirs := file.File
 	ours.Path = theirs.Path
@@ -116,14 +116,30 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	return false, err
 }
 
-// isOtherAsset reports whether ours is the sidecar of an asset that a move has taken from the path of ownerKey, or has
-// replaced there. It has nothing to merge with theirs. Otherwise a GUID that a side has changed is merged like any line.
-func (m sidecarMerge) isOtherAsset(ctx context.Context, ownerKey filekey.Key, linked, ours, theirs workcopy.File) bool {
-	if !m.isMovePath[ownerKey] || m.sources[ownerKey] != "" {
-		return false
+// isOtherAsset reports whether ours is the sidecar of an asset that a move has taken from the path of ownerKey or has
+// replaced there, or that was created there separately. It has nothing to merge with theirs.
+// Otherwise a GUID that a side has changed is merged like any line.
+func (m sidecarMerge) isOtherAsset(
+	ctx context.Context, mergeBase oid.ID, ownerKey filekey.Key, linked, ours, theirs workcopy.File,
+) (bool, error) {
+	if m.sources[ownerKey] != "" {
+		return false, nil
+	}
+	if !m.isMovePath[ownerKey] {
+		// The sides share the asset if the parent has a live link of it, or mergeBase has the file.
+		if !linked.IsAbsent() || !m.baseRevisions[filekey.FromPath(theirs.Path)].IsZero() {
+			return false, nil
+		}
+		owner := m.owners[ownerKey]
+		if owner.IsAbsent() || owner.ID == owner.PreviousID {
+			return false, nil
+		}
+		if baseOwner, err := m.workingCopy.LookUpFile(mergeBase, owner.Path); err != nil || !baseOwner.IsAbsent() {
+			return false, err
+		}
 	}
 	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, theirs)
-	return ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID
+	return ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID, nil
 }
 
 // dropsRevert reports whether the parent and revision have both had a version of a sidecar that is newer than
