@@ -68,7 +68,12 @@ func (s *Session) requireConfirmation(
 		}
 		return refuseReplacedEdits(job, replacing, parent, isMerged)
 	}
-	if refusal := plan.refuseUnconfirmed(job, carried); refusal != nil {
+	// An error leaves the confirmation required.
+	isInHead := func(link *api.Link) bool {
+		isContained, err := s.containsRevision(ctx, s.workingCopy.Head, link.Revision)
+		return isContained && err == nil
+	}
+	if refusal := plan.refuseUnconfirmed(job, carried, isInHead); refusal != nil {
 		return refusal
 	}
 	return nil

@@ -161,8 +161,8 @@ func (p carryPlan) describeMergeableReferences() []string {
 }
 
 // refuseUnconfirmed returns nil unless the sync needs the user's choice: it takes a delete
-// or a move, work whose branch is gone, or many files.
-func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File) *api.Refusal {
+// or a move, work whose branch is gone, or many files. isInHead selects the links that HEAD contains already.
+func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File, isInHead func(*api.Link) bool) *api.Refusal {
 	files := p.listNewFiles(carried)
 	asked := files
 	if job.options.isForRestore {
@@ -176,7 +176,7 @@ func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry
 		_, isCarried := carried[filekey.FromPath(file.Path)]
 		head := file.MissingLink
 		isGone := head != nil && (head.Content == "" || head.MovedToCount > 0)
-		if link == nil && isGone && !isCarried && job.hasOnlyFiles && !job.options.isForRestore {
+		if link == nil && isGone && !isCarried && job.hasOnlyFiles && !job.options.isForRestore && !isInHead(head) {
 			cause, link = describeDelete(file.Path, head), head
 		}
 	}
