@@ -88,3 +88,21 @@ func TestSubmitAcceptsANewFileInADirectoryWhoseOnlyFileWasMoved(t *testing.T) {
 		s.expectPushed("main", "Maps/old.txt", "old\n")
 	}, "git causal submit", "git push origin HEAD:refs/for/main")
 }
+
+func TestUnrelatedEmptyFileIsNoEvidenceOfADirectoryMove(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.joinWithClone("alice", "a")
+		alice.CommitFile("Tools/__init__.py", "")
+		alice.CommitFile("Tools/Export/__init__.py", "")
+		alice.runCausal("submit")
+		bob := s.joinWithClone("bob", "a")
+		alice.RunGit("rm", "-r", "Tools")
+		alice.CommitFile("Docs/.gitkeep", "")
+		alice.runCausal("submit")
+		bob.CommitFile("Tools/new.py", "new\n")
+
+		bob.Run("sh", "-c", command)
+
+		s.expectPushed("main", "Tools/new.py", "new\n")
+	}, "git causal submit", "git push origin HEAD:refs/for/main")
+}

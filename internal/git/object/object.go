@@ -96,3 +96,6 @@ func (h Hasher) writeRope(content delta.Rope) {
 
 // EmptyTreeID is the ID of the tree with no entries.
 var EmptyTreeID, _ = ComputeID(TypeTree, nil)
+
+// EmptyBlobID is the id of every empty file.
+var EmptyBlobID, _ = ComputeID(TypeBlob, nil)

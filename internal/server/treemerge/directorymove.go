@@ -70,7 +70,7 @@ func (m Merger) isDirectoryRestored(merge CompletedMerge, side oid.ID, directory
 	return baseEntry.Mode == object.ModeTree && resultEntry.Mode == object.ModeTree, cmp.Or(baseError, resultError)
 }
 
-// findMoveSources applies filekey.FindMoveSources to each file that side has deleted while it added one with the same name or content.
+// findMoveSources applies filekey.FindMoveSources to each file that side has deleted while it added one with the same name or non-empty content.
 func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID, minFileCount int) (map[string]bool, error) {
 	if !m.Source.HasObject(side) {
 		return nil, ErrTipNotInSource
@@ -87,6 +87,7 @@ func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID, minFileC
 		}
 		return nil
 	})
+	delete(isAddedContent, object.EmptyBlobID)
 	var movedPaths []string
 	for _, deletion := range deletions {
 		if isAddedName[path.Base(deletion.Path)] || isAddedContent[deletion.Old.ID] {

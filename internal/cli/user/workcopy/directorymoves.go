@@ -47,7 +47,7 @@ func (c *Copy) ListFilesInMovedDirectories(ctx context.Context, ours, theirs, me
 }
 
 // findMovedDirectories selects the directories that tip lacks in their exact spelling, and that filekey.FindMoveSources
-// selects. A file has moved if differences delete it while they add one with the same name or content.
+// selects. A file has moved if differences delete it while they add one with the same name or non-empty content.
 func (c *Copy) findMovedDirectories(tip oid.ID, differences []Difference) (map[string]bool, error) {
 	isAdded, isAddedName, isAddedContent := map[filekey.Key]bool{}, map[string]bool{}, map[oid.ID]bool{}
 	for _, difference := range differences {
@@ -56,6 +56,7 @@ func (c *Copy) findMovedDirectories(tip oid.ID, differences []Difference) (map[s
 			isAdded[filekey.FromPath(difference.New.Path)] = true
 		}
 	}
+	delete(isAddedContent, object.EmptyBlobID)
 	root, err := c.GetTreeID(tip)
 	if err != nil {
 		return nil, err
