@@ -24,6 +24,7 @@ refuse `git push -o scope=` from a client that records nothing, and defeat the a
 |---|---|
 | A copied or renamed branch that tracked a release kept the original's scope | A record overrides a parent only if it has that parent's name |
 | The clone recorded a cut-off replica's inferred scope, which the replay overrode, and then refused its own branch | The replica names no inferred scope |
+| After that narrowing, the advised rename moved a branch that `-o scope` had placed into the scope of its parent | The advice sets the scope's trunk as the upstream, unless that is the parent |
 | A reset from before the reuse counted as consent, and that check fetched from a background goroutine | Only a reset to the server's tip counts, which needs no fetch |
 
 **Cost.** One write of the configuration per branch.

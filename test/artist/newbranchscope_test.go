@@ -233,6 +233,24 @@ func TestPushedBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
 	}
 }
 
+func TestAdvisedRenameKeepsTheScopeThatAPushOptionChose(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release")
+	alice.runCausal("lock", harbor)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "fix")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "fix")
+	alice.Run("sh", "-c", "git push origin :fix && git push origin main:refs/heads/fix")
+
+	bob.runCure(bob.expectRefusal(exitUsage, "lock", harbor))
+
+	bob.expectRefusal(exitHeld, "lock", harbor)
+	require.Contains(t, bob.runCausal("submit"), "Branch fix-bob is in scope release")
+	require.Equal(t, s.getTip("main"), s.getTip("release"))
+}
+
 func TestLocalBranchChangesItsScopeOnlyWithItsOrigin(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ command, expectedScope string }{

@@ -145,3 +145,26 @@ func TestResendOmitsBothEndsOfARetractedMove(t *testing.T) {
 	studio.expectPushed("props", harbor, "harbor v0")
 	require.Empty(t, alice.RunGit("ls-tree", studio.getTip("props"), bay))
 }
+
+func TestResendOfASecondCloneOmitsACommitThatWasResentAndThenRemoved(t *testing.T) {
+	studio := startSingleReplicaStudio(t)
+	desktop, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	desktop.Run("sh", "-c", "git switch -c feature && git push -u origin feature")
+	laptop := studio.joinWithClone("alice", "a")
+	restore := studio.createBackup()
+	desktop.CommitFile("mistake.txt", "mistake\n")
+	desktop.RunGit("push")
+	bob.Run("sh", "-c", "git fetch && git switch feature")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("push")
+	laptop.RunGit("fetch")
+	restore()
+	bob.runCausal("resend")
+	desktop.runCausal("resend")
+	desktop.Run("sh", "-c", "git pull && git reset --hard HEAD~ && git push --force")
+
+	laptop.runCausal("resend")
+
+	require.Equal(t, desktop.GetRevision("HEAD"), studio.getTip("feature"))
+	require.NoFileExists(t, desktop.GetPath("mistake.txt"))
+}

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
@@ -235,10 +236,23 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 	if isRestored {
 		err = s.workingCopy.Git.WriteConfig(ctx, epochKey, epoch)
 	}
+	// Only a branch that has a kept ref is asked about by name, which reveals the commits that the server has rebuilt on it.
+	if err == nil && slices.ContainsFunc(missing, func(work missingWork) bool { return !check.isUsed(work.Branch) }) {
+		missing, err = s.recheckKeptRefs(ctx, check.record)
+	}
 	if err == nil && check.isRewound {
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	}
 	return missing, check.isRewound, err
+}
+
+func (s *Session) recheckKeptRefs(ctx context.Context, record lockview.PushRecord) ([]missingWork, error) {
+	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	if err != nil {
+		return nil, err
+	}
+	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record}
+	return check.run(ctx, kept, false)
 }
 
 // archiveKeptRef ends the reports of kept, and leaves its commits in the clone.

@@ -30,13 +30,35 @@ func (s *Session) refuseNameCollision(ctx context.Context, pushed api.Branch) er
 	if s.hasOtherScope(pushed) {
 		difference = "Yours is in scope " + explain.FormatName(s.workingCopy.GetExpectedScope(name)) + "."
 		connectCommand += " && " + shellescape.QuoteCommand([]string{"git", "config", "--unset", workcopy.FormatScopeKey(name)})
-		if s.workingCopy.GetUpstream(name) == name {
-			renameCommand += " && git branch --unset-upstream"
+		upstreamCommand, err := s.formatUpstreamChange(ctx, name)
+		if err != nil {
+			return err
 		}
+		renameCommand += upstreamCommand
 	}
 	return refuse(CodeUsage, summary+". "+difference+" Choose, then repeat the command.",
 		"Give yours another name:  "+renameCommand,
 		"Or let your next submit add your branch's commits to that one:  "+connectCommand)
+}
+
+// formatUpstreamChange returns what must follow the rename of the branch name, whose pushed branch is another scope's, to keep it in its own.
+func (s *Session) formatUpstreamChange(ctx context.Context, name string) (string, error) {
+	scope := s.workingCopy.GetExpectedScope(name)
+	trunk, err := s.findTrunkUnlessReset(ctx, name, scope)
+	if err != nil {
+		return "", err
+	}
+	origin, err := s.workingCopy.ReadBranchOrigin(ctx, name)
+	switch remoteName := s.workingCopy.Remote; {
+	case trunk != "" && origin.Parent != trunk:
+		// The option "scope" may have put it there, or its parent may be gone.
+		return " && " + shellescape.QuoteCommand([]string{"git", "fetch", remoteName, trunk}) +
+			" && " + shellescape.QuoteCommand([]string{"git", "branch", "--set-upstream-to=" + remoteName + "/" + trunk}), err
+	case s.workingCopy.GetUpstream(name) == name:
+		return " && git branch --unset-upstream", err
+	default:
+		return "", err
+	}
 }
 
 // hasOtherScope reports that the local branch was connected to a pushed branch of another scope. No branch changes
