@@ -258,10 +258,35 @@ func TestSidecarEditFollowsAnAssetThatWasMovedWithANewGUID(t *testing.T) {
 		alice.moveWithSidecar(harbor, bay)
 		alice.WriteFile(bayMeta, formatSettings(otherGUID, 0, 1024))
 	})
+	alice.edit(bay, "bay v2")
 
 	bob.runCausal("submit")
 
 	s.expectPushed("main", bayMeta, formatSettings(otherGUID, 0, 32))
+}
+
+func TestRevertOfASettingFollowsAMoveAfterACrissCrossMerge(t *testing.T) {
+	t.Parallel()
+	// Git selects the newer of the two merge bases.
+	for _, textDate := range []string{"2001-01-01T00:00:00Z", "2037-01-01T00:00:00Z"} {
+		t.Run(textDate, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			bob.RunGit("switch", "-c", "props")
+			bob.submitSettings(0, 32)
+			alice.withEnvironment("GIT_COMMITTER_DATE="+textDate).CommitFile("code.txt", "code\n")
+			alice.RunGit("push")
+			alice.Run("sh", "-c", "git fetch && git merge --no-edit origin/props")
+			bob.Run("sh", "-c", "git fetch && git merge --no-edit origin/main && git push")
+			alice.moveWithSidecar(harbor, bay)
+			alice.runCausal("submit", "-m", "Move the harbor")
+			bob.submitSettings(0, 1024)
+
+			alice.runCausal("merge", "props")
+			alice.runCausal("submit")
+
+			s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+		})
+	}
 }
 
 func TestKnownIssueMergeDropsTheRevertOfASquashedSettingIfThePathIsReused(t *testing.T) {

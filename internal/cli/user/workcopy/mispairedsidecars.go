@@ -12,7 +12,7 @@ import (
 
 // restoreAddedSidecars takes edits out of the sidecars of other assets, which Git has taken for renames of the edited ones.
 // The edit of a deleted sidecar is then the conflict that it would have been without that.
-func (m *sidecarMerger) restoreAddedSidecars(edits []displacedEdit) error {
+func (m *sidecarMerger) restoreAddedSidecars(ctx context.Context, edits []displacedEdit) error {
 	if m.merge.IsCommitted && len(m.deletedEdits) > 0 {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (m *sidecarMerger) restoreAddedSidecars(edits []displacedEdit) error {
 				if guid == "" || isPlanned(added.Path) || m.isSettled(added.Path) {
 					continue
 				}
-				if err := m.restoreAddedSidecar(added, mover, versions.removed); err != nil {
+				if err := m.restoreAddedSidecar(ctx, added, mover, versions.removed); err != nil {
 					return err
 				}
 			}
@@ -40,7 +40,7 @@ func (m *sidecarMerger) restoreAddedSidecars(edits []displacedEdit) error {
 
 // restoreAddedSidecar resets added, a version of mover, if the other side has not changed its asset's sidecar.
 // origins are the base's sidecars with its GUID.
-func (m *sidecarMerger) restoreAddedSidecar(added File, mover oid.ID, origins []File) error {
+func (m *sidecarMerger) restoreAddedSidecar(ctx context.Context, added File, mover oid.ID, origins []File) error {
 	editor := m.merge.getOtherSide(mover)
 	current, currentError := m.LookUpInTree(m.Tree, added.Path)
 	versions, versionsError := m.LookUpVersions(added.Path, m.base, editor)
@@ -49,24 +49,35 @@ func (m *sidecarMerger) restoreAddedSidecar(added File, mover oid.ID, origins []
 		return err
 	}
 	isChanged := !current.IsAbsent() && current.ID != added.ID && versions[0].IsAbsent() && versions[1].IsAbsent()
-	if !isChanged || !slices.Equal(origins, editorOrigins) || len(origins) > 0 && m.isCorrected(added.Path) {
+	if !isChanged || !slices.Equal(origins, editorOrigins) || len(origins) > 0 && (m.isBaseInexact || m.isCorrected(added.Path)) {
 		return nil
 	}
-	owner, err := m.LookUpFile(mover, trimSidecarSuffix(added.Path))
-	if err != nil {
-		return err
-	}
 	// An asset that is moved outside its editor gets a new GUID, and Git's rename is then right.
-	index := slices.IndexFunc(m.deletedEdits, func(edited File) bool {
-		earlier, err := m.LookUpFile(editor, trimSidecarSuffix(edited.Path))
-		return err == nil && (path.Base(edited.Path) == path.Base(added.Path) || !owner.IsAbsent() && earlier.ID == owner.ID)
-	})
-	if len(origins) == 0 && index >= 0 {
-		m.deletedEdits = slices.Delete(m.deletedEdits, index, index+1)
-	} else {
-		m.sources = append(m.sources, added)
+	for index := 0; len(origins) == 0 && index < len(m.deletedEdits); index++ {
+		isMoved, err := m.isOwnerMoved(ctx, m.deletedEdits[index], added, mover)
+		if isMoved {
+			m.deletedEdits = slices.Delete(m.deletedEdits, index, index+1)
+		}
+		if err != nil || isMoved {
+			return err
+		}
 	}
+	m.sources = append(m.sources, added)
 	return nil
+}
+
+// isOwnerMoved reports whether the asset of added, a sidecar of mover, has the name of the asset of edited, or has had its content.
+func (m *sidecarMerger) isOwnerMoved(ctx context.Context, edited, added File, mover oid.ID) (bool, error) {
+	earlier, earlierError := m.LookUpFile(m.merge.getOtherSide(mover), trimSidecarSuffix(edited.Path))
+	owner, err := m.LookUpFile(mover, trimSidecarSuffix(added.Path))
+	switch err := cmp.Or(earlierError, err); {
+	case err != nil || path.Base(edited.Path) == path.Base(added.Path):
+		return err == nil, err
+	case earlier.IsAbsent() || owner.IsAbsent() || earlier.ID == owner.ID:
+		return !owner.IsAbsent() && earlier.ID == owner.ID, nil
+	default:
+		return m.HadContent(ctx, m.merge.Base, mover, owner.Path, earlier.ID)
+	}
 }
 
 // restoreRevertConflicts keeps the conflict of a revert at the new path of a moved sidecar. The server's plan

@@ -42,7 +42,10 @@ type sidecarMerger struct {
 	*Copy
 	SidecarQuery
 	merge Merge
-	base  oid.ID
+	// base has the versions that both sides started from. bases are the merge bases, which it lacks a part of if isBaseInexact.
+	base          oid.ID
+	bases         []oid.ID
+	isBaseInexact bool
 	// isSettled selects the files that the user has resolved or chosen, and isConflict those of TextConflicts.
 	isSettled, isConflict func(path string) bool
 	// isCorrected and isGitConflict select merge.Corrected and merge.Conflicts.
@@ -72,12 +75,15 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 		isConflict: MatchFiles(query.TextConflicts), isCorrected: MatchFiles(merge.Corrected), isGitConflict: MatchFiles(merge.Conflicts),
 		changesBySide: map[oid.ID][]Difference{}, versionsBySide: map[oid.ID]map[string]*sidecarVersions{},
 	}
+	if err := m.combineBases(ctx); err != nil {
+		return SidecarCorrection{}, err
+	}
 	edits, err := m.listDisplacedEdits(ctx)
 	for index := 0; index < len(edits) && err == nil; index++ {
 		err = m.mergeEdit(ctx, edits[index])
 	}
 	if err == nil {
-		err = m.restoreAddedSidecars(edits)
+		err = m.restoreAddedSidecars(ctx, edits)
 	}
 	if err == nil {
 		err = m.restoreRevertConflicts(ctx)
@@ -85,6 +91,27 @@ func (c *Copy) MergeSidecarsByGUID(ctx context.Context, merge Merge, query Sidec
 	isDestination := MatchFiles(m.destinations)
 	sources := slices.DeleteFunc(m.sources, func(source File) bool { return isDestination(source.Path) })
 	return SidecarCorrection{Files: append(sources, m.results...), Conflicts: m.conflicts}, err
+}
+
+// combineBases merges two merge bases as Git does. Against one alone, the revert of the other's change would be no edit.
+func (m *sidecarMerger) combineBases(ctx context.Context) (err error) {
+	if m.bases = []oid.ID{m.merge.Base}; m.merge.IsCherryPick || m.merge.Base.IsZero() {
+		return nil
+	}
+	bases, err := readIDs(ctx, m.Git, "merge-base", "--all", m.merge.Ours.String(), m.merge.Theirs.String())
+	if err != nil || len(bases) < 2 {
+		return err
+	}
+	if m.bases, m.isBaseInexact = bases, true; len(bases) > 2 || !m.merge.copiesBase.IsZero() {
+		return nil
+	}
+	tree, _, err := m.mergeTrees(ctx, bases[0], bases[1])
+	if err != nil {
+		return ctx.Err() // Git cannot merge unrelated bases on their own.
+	}
+	m.base, err = m.createChild(ctx, bases[0], tree)
+	m.isBaseInexact = false
+	return err
 }
 
 func trimSidecarSuffix(filePath string) string {
@@ -324,7 +351,11 @@ func (m *sidecarMerger) findSharedVersion(ctx context.Context, edit displacedEdi
 
 // listVersions returns, oldest first, the sidecars with guid that the commits of side since the base have at paths.
 func (m *sidecarMerger) listVersions(ctx context.Context, side oid.ID, guid string, paths ...string) ([]File, error) {
-	arguments := []string{"--full-history", side.String(), "^" + m.merge.Base.String(), "--"}
+	arguments := []string{"--full-history", side.String()}
+	for _, base := range m.bases {
+		arguments = append(arguments, "^"+base.String())
+	}
+	arguments = append(arguments, "--")
 	for _, filePath := range paths {
 		arguments = append(arguments, ":(literal)"+filePath)
 	}
