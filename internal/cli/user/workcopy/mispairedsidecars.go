@@ -32,10 +32,28 @@ func (m *sidecarMerger) restoreAddedSidecars(ctx context.Context, edits []displa
 			}
 		}
 	}
-	if len(m.sources) > sourceCount {
-		m.results, m.conflicts = append(m.results, m.deletedEdits...), append(m.conflicts, listFilePaths(m.deletedEdits)...)
+	if len(m.sources) == sourceCount {
+		return nil
 	}
-	return nil
+	return m.addDeleteConflicts(ctx)
+}
+
+// addDeleteConflicts makes each of deletedEdits a conflict, unless its asset is unmergeable. The server's plan decides those.
+func (m *sidecarMerger) addDeleteConflicts(ctx context.Context) error {
+	if len(m.deletedEdits) == 0 {
+		return nil
+	}
+	ownerPaths := make([]string, len(m.deletedEdits))
+	for index, edited := range m.deletedEdits {
+		ownerPaths[index] = trimSidecarSuffix(edited.Path)
+	}
+	isUnmergeable, err := m.FindUnmergeable(ctx, ownerPaths)
+	for index, edited := range m.deletedEdits {
+		if !isUnmergeable[ownerPaths[index]] || m.merge.IsCherryPick {
+			m.results, m.conflicts = append(m.results, edited), append(m.conflicts, edited.Path)
+		}
+	}
+	return err
 }
 
 // restoreAddedSidecar resets added, a version of mover, if the other side has not changed its asset's sidecar.
