@@ -56,8 +56,9 @@ func TestKnownIssueEditThatIsAmendedIntoACarryAndRebasedIsRefused(t *testing.T) 
 	output, err := bob.TryRun("git", "causal", "submit")
 
 	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "git causal rescue")
 	bob.expectFile(harbor, "harbor v2")
+	bob.submitRescuedEdit(output, harbor)
+	s.expectPushed("main", harbor, "harbor v2")
 }
 
 func TestKnownIssueSubmitTakesAnAbortedCommitForAnInterruptedSwitch(t *testing.T) {

@@ -341,3 +341,31 @@ func TestKnownIssueResendLeavesTheCommitsOfABranchWhoseDeletionADiscardUndid(t *
 	require.Contains(t, changedPaths, "Large.txt", output)
 	testcluster.FailIfFixed(t, !strings.Contains(changedPaths, "Removed.txt"), output)
 }
+
+func TestKnownIssueDiscardDoesNotNameRewoundCommitsThatAnotherBranchHas(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	for _, name := range []string{"existing branch", "forced push"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+			w := startWorkload(t, cluster, "a")
+			storedTip := w.alice.CommitFile("Stored.txt", "stored\n")
+			w.alice.RunGit("push", "origin", "main:refs/heads/feature")
+			w.alice.RunGit("push", "origin", "main")
+			if name == "forced push" {
+				w.alice.RunGit("push", "--force", "origin", w.revision+":refs/heads/feature")
+			}
+			losePushes(t, cluster, w, w.revision, func() { w.alice.RunGit("push") })
+
+			output := runRecover(t, cluster, "a", "--discard-absent")
+			cluster.Restart("a")
+
+			require.Contains(t, output, "refs/heads/main is back at "+w.revision)
+			testcluster.FailIfFixed(t, strings.Contains(output, storedTip), output)
+			require.NoFileExists(t, w.Clone("bob", "a").GetPath("Stored.txt"))
+			w.alice.RunGit("causal", "resend")
+			require.Equal(t, "stored\n", w.Clone("bob", "a").ReadFile("Stored.txt"))
+		})
+	}
+}

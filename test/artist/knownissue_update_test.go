@@ -1,0 +1,212 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// The workaround is TestSubmitRefusesToPublishACarryOverAnEditWhoseRestoreIsUncommitted.
+func TestKnownIssueStockPushPublishesACarryOverAnEditWhoseRestoreIsUncommitted(t *testing.T) {
+	s := newStudio(t)
+	bob := takeOverRebasedEdit(s, 0)
+	bob.RunExpectingFailure("git push -o overwrite", "git", "push")
+
+	bob.runWronglyAccepted("push", "-o", "overwrite")
+
+	s.expectPushed("props", town, formatScene("1", "8"))
+	bob.expectFile(town, formatScene("bob", "8"))
+	bob.runCausal("submit", "-m", "Keep the edit")
+	s.expectPushed("props", town, formatScene("bob", "8"))
+}
+
+// The workaround is TestRescueInARebaseSavesAnEditThatGitMovedOntoAConflict.
+func TestKnownIssueRescueAfterStagingASideSavesOneOfTwoCollidingVersions(t *testing.T) {
+	t.Parallel()
+	for side, stagedContent := range map[string]string{"--ours": "harbor by bob", "--theirs": "port by bob"} {
+		t.Run(side, func(t *testing.T) {
+			s := newStudio(t)
+			alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+			alice.submitMove(harbor, port)
+			bob.WriteFile(harbor, "harbor by bob")
+			bob.WriteFile(port, "port by bob")
+			bob.RunGit("add", "--all")
+			bob.RunGit("commit", "-m", "Create the port")
+			bob.RunExpectingFailure("CONFLICT (add/add)", "git", "pull", "--rebase")
+			bob.RunGit("checkout", side, port)
+			bob.RunGit("add", port)
+
+			output := bob.runCausal("rescue", port)
+
+			rescued := strings.Fields(bob.RunGit("ls-remote", "origin", "refs/heads/rescue/*"))[0]
+			testcluster.FailIfFixed(t, bob.RunGit("ls-tree", rescued, harbor) != "", output)
+			require.Equal(t, stagedContent, bob.readRescued(port))
+			bob.runCure(output)
+			bob.expectAbsent(harbor)
+			bob.expectFile(port, "harbor v0")
+			require.Equal(t, "harbor by bob", bob.RunGit("cat-file", "--filters", "main@{1}:"+harbor))
+			require.Equal(t, "port by bob", bob.RunGit("cat-file", "--filters", "main@{1}:"+port))
+		})
+	}
+}
+
+func TestKnownIssueUncommittedFileStaysInADirectoryThatTheBranchRenamed(t *testing.T) {
+	t.Parallel()
+	for name, updateCommand := range map[string]string{"merge": "git causal merge", "pull": "git pull"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.submitFiles(map[string]string{"Docs/old.txt": "old\n", "Docs/second.txt": "second\n"})
+			bob := s.joinWithClone("bob", "a")
+			alice.RunGit("mv", "Docs", "Manual")
+			alice.runCausal("submit", "-m", "Move the documents")
+			bob.WriteFile("Docs/new.txt", "new\n")
+
+			output, err := bob.TryRun("sh", "-c", updateCommand+" && git causal submit -m Add Docs/new.txt")
+
+			testcluster.FailIfFixed(t, strings.Contains(output, "has moved"), output)
+			require.NoError(t, err, output)
+			s.expectPushed("main", "Docs/new.txt", "new\n")
+			bob.RunGit("mv", "Docs/new.txt", "Manual")
+			bob.runCausal("submit", "-m", "Move the file")
+			s.expectPushed("main", "Manual/new.txt", "new\n")
+			require.Empty(t, bob.RunGit("ls-tree", "origin/main", "Docs"))
+		})
+	}
+}
+
+func TestKnownIssueEditAfterAMixedResetOfItsCarryIsRefused(t *testing.T) {
+	s := newCarryStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.RunGit("reset", "HEAD~")
+	bob.expectFile(harbor, "harbor v1")
+	bob.WriteFile(harbor, "harbor v2")
+
+	output, err := bob.TryRun("git", "causal", "submit", "-m", "Edit the harbor")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	bob.submitRescuedEdit(output, harbor)
+	s.expectPushed("main", harbor, "harbor v2")
+}
+
+func TestKnownIssueResendOmitsAPushThatUndidAnotherClonesRemoval(t *testing.T) {
+	t.Parallel()
+	for name, refspec := range map[string]string{"forced push": "+main:feature", "deletion": ":feature"} {
+		t.Run(name, func(t *testing.T) {
+			s := startSingleReplicaStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.RunGit("switch", "-c", "feature")
+			tip := alice.CommitFile("work.txt", "work\n")
+			alice.RunGit("push", "-u", "origin", "feature")
+			s.joinWithClone("alice", "a").RunGit("push", "origin", refspec)
+			restore := s.createBackup()
+			alice.RunGit("push", "origin", "feature")
+			require.Equal(t, tip, s.getTip("feature"))
+			restore()
+
+			output := alice.runCausal("resend")
+
+			testcluster.FailIfFixed(t, strings.Contains(output, "feature"), output)
+			require.NotContains(t, alice.RunGit("ls-remote", "origin"), tip)
+			alice.expectNothingToResend()
+			alice.RunGit("push", "origin", "feature")
+			require.Equal(t, tip, s.getTip("feature"))
+		})
+	}
+}
+
+func TestKnownIssueSidecarIsAtBothPathsWhenAMergeLosesTheCarryOfAMoveBack(t *testing.T) {
+	t.Parallel()
+	const moved = "Maps/Moved.umap"
+	for _, name := range []string{"edited in the merge", "no GUID"} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			if name == "no GUID" {
+				alice.CommitFile(harborMeta, seededNotes)
+				alice.runCausal("submit")
+				bob.RunGit("pull")
+			}
+			bob.RunGit("switch", "-c", "lighting")
+			bob.submitTextFile("first.txt")
+			alice.Run("sh", "-c", "git causal lock "+harbor+" && "+formatMoveWithSidecar(harbor, moved)+" && git causal submit")
+			alice.Run("sh", "-c", "git switch -c props && git causal lock "+moved+" && "+formatMoveWithSidecar(moved, harbor)+" && git causal submit")
+			bob.runCausal("lock", "--take", harbor)
+			bob.CommitFile(notes, "second notes")
+			bob.runCausal("merge", "main")
+			require.Equal(t, harborMeta, bob.RunGit("ls-files", "*.meta"))
+			if name == "edited in the merge" {
+				bob.writeSettings(1, 512)
+				bob.RunGit("commit", "--all", "--amend", "--no-edit")
+			}
+			settings := bob.ReadFile(harborMeta)
+
+			bob.runCausal("unlock", harbor)
+			output := bob.runCausal("submit")
+
+			testcluster.FailIfFixed(t, !bob.isTracked(harborMeta), output)
+			require.Equal(t, harborMeta+"\n"+moved+"\n"+moved+".meta", bob.RunGit("ls-files", harbor+"*", moved+"*"))
+			s.expectPushed("lighting", harborMeta, settings)
+			bob.RunGit("mv", "--force", harborMeta, moved+".meta")
+			bob.runCausal("submit", "-m", "Move the sidecar")
+			s.expectPushed("lighting", moved+".meta", settings)
+		})
+	}
+}
+
+func TestKnownIssueSubmitWithoutReflogsOfOtherUsersCommitsSucceedsBeforeTheirPushDiverges(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	s.cluster.WaitForReplicas("a", "b", "c")
+	alice, bob, carol := s.join("alice", "a"), s.joinWithClone("bob", "c"), s.join("carol", "c")
+	bob.Run("sh", "-c", "git config core.logAllRefUpdates false && rm -r .git/logs")
+	carol.CommitFile("feature.txt", "feature\n")
+	carol.RunGit("push", "origin", "HEAD:refs/heads/feature")
+	s.cutOffOfficeC(bob)
+	alice.CommitFile(notes, "alice\n")
+	alice.RunGit("push")
+	bob.RunGit("pull", "origin", "feature")
+	carol.CommitFile(notes, "carol\n")
+	carol.RunGit("push")
+	bob.RunGit("fetch")
+
+	output := bob.runWronglyAccepted("causal", "submit")
+
+	require.Contains(t, output, "provisional")
+	s.reconnectOfficeC()
+	require.False(t, s.join("alice", "c").isTracked("feature.txt"))
+	bob.runCausal("submit")
+	s.expectPushed("main", "feature.txt", "feature\n")
+	s.expectPushed("main", notes, "alice\n")
+}
+
+func TestKnownIssueEditThatIsAmendedIntoACarryIsRefusedAfterACarryOnAnotherBranch(t *testing.T) {
+	s := newCarryStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.WriteFile(harbor, "harbor v2")
+	bob.RunGit("commit", "--all", "--amend", "-m", "Edit the harbor")
+	bob.RunGit("switch", "--no-track", "-c", "other", "origin/main")
+	bob.runCausal("lock", "--sync", docks)
+	bob.RunGit("switch", "main")
+
+	output, err := bob.TryRun("git", "causal", "submit")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	bob.submitRescuedEdit(output, harbor)
+	s.expectPushed("main", harbor, "harbor v2")
+}
+
+// submitRescuedEdit rescues the edit of path that refusal names, and submits it on top of the head.
+func (a artist) submitRescuedEdit(refusal, path string) {
+	a.t.Helper()
+	require.Contains(a.t, refusal, "git causal rescue")
+	a.runCausal("rescue", path)
+	a.runCausal("lock", "--sync", path)
+	a.WriteFile(path, a.readRescued(path))
+	a.RunGit("add", path) // Otherwise submit takes the rescued version for the result of an interrupted switch.
+	a.runCausal("submit", "-m", "Edit "+path)
+}
