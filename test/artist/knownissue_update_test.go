@@ -210,3 +210,21 @@ func (a artist) submitRescuedEdit(refusal, path string) {
 	a.RunGit("add", path) // Otherwise submit takes the rescued version for the result of an interrupted switch.
 	a.runCausal("submit", "-m", "Edit "+path)
 }
+
+func TestKnownIssueSubmitLeavesANewFileInARenamedDirectoryThatHadOneFile(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.submitFiles(map[string]string{"Docs/old.txt": "old\n"})
+	bob := s.joinWithClone("bob", "a")
+	alice.RunGit("mv", "Docs", "Manual")
+	alice.runCausal("submit", "-m", "Move the documents")
+	bob.CommitFile("Docs/new.txt", "new\n")
+
+	output := bob.runWronglyAccepted("causal", "submit")
+
+	testcluster.FailIfFixed(t, strings.Contains(output, "has moved"), output)
+	s.expectPushed("main", "Docs/new.txt", "new\n")
+	bob.RunGit("mv", "Docs/new.txt", "Manual")
+	bob.runCausal("submit", "-m", "Move the file")
+	s.expectPushed("main", "Manual/new.txt", "new\n")
+}

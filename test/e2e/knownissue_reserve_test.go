@@ -20,6 +20,7 @@ func TestKnownIssueReplicaAtItsReserveRefusesAStockPushAndFailsTwoPages(t *testi
 	bob := w.Clone("bob", "c")
 	bob.RunGit("causal", "setup", "--replica", cluster.GetReplica("a").URL)
 	setFreeBytes(t, sizePath, 30<<20)
+	w.pushEdit("on main while c is full")
 	w.alice.RunGit("switch", "-c", "props")
 	w.alice.CommitFile(mapPath, "while c is full")
 	w.alice.RunGit("push", "origin", "props")
@@ -28,6 +29,10 @@ func TestKnownIssueReplicaAtItsReserveRefusesAStockPushAndFailsTwoPages(t *testi
 		return sendGet(t, cluster.GetReplica("c").URL+"/ui/"+w.Name+"/"+page, "bob", cluster.Tokens["bob"])
 	}
 	pages := []string{"chain?scope=default&path=" + mapPath, "unlanded"}
+	testcluster.WaitUntil(t, "bob has the edit of main", func() bool {
+		waitUntilGitSucceeds(t, bob, "pull")
+		return bob.GetRevision("HEAD") == w.revision
+	})
 	revision := bob.CommitFile("Notes.txt", "from c")
 
 	output, err := bob.TryRun("git", "push")
@@ -37,7 +42,7 @@ func TestKnownIssueReplicaAtItsReserveRefusesAStockPushAndFailsTwoPages(t *testi
 	for _, page := range pages {
 		testcluster.WaitUntil(t, "the page "+page+" fails", func() bool {
 			statusCode, body := getPage(page)
-			testcluster.FailIfFixed(t, statusCode == http.StatusOK && strings.Contains(body, "props"), body)
+			testcluster.FailIfFixed(t, statusCode == http.StatusOK && strings.Contains(body, "props"), page)
 			return statusCode == http.StatusInternalServerError
 		})
 	}
@@ -62,7 +67,7 @@ func TestKnownIssueReplicaAtItsReserveWithAnUnreplayedPushServesAnOlderTipAndRef
 	sizePath := restartOnSmallDisk(t, cluster, "c")
 	cluster.WaitForReplicas("a", "b", "c")
 	w := startWorkload(t, cluster, "a")
-	bob := w.Clone("bob", "c")
+	bob, carol := w.Clone("bob", "c"), w.Clone("carol", "c")
 	bob.RunGit("causal", "setup")
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
@@ -75,23 +80,24 @@ func TestKnownIssueReplicaAtItsReserveWithAnUnreplayedPushServesAnOlderTipAndRef
 	w.alice.CommitFile("Table.txt", generateText(4<<20))
 	w.pushEdit("while c is full")
 	cluster.Heal()
-	cluster.WaitForReplicas("c")
 	waitForFailedGitRepair(t, cluster)
+	testcluster.WaitUntil(t, "the replay has failed", func() bool {
+		return strings.Contains(cluster.GetReplica("c").ReadLog(), "the replay of a provisional push failed")
+	})
 
-	output := bob.RunGit("pull", "--no-rebase", "--no-edit")
+	output := carol.RunGit("pull")
 
-	t.Log(output)
-	testcluster.FailIfFixed(t, bob.ReadFile(mapPath) == w.content, output)
+	testcluster.FailIfFixed(t, carol.ReadFile(mapPath) == w.content, output)
+	require.Equal(t, "provisional", carol.ReadFile("First.txt"))
 	bob.CommitFile("Second.txt", "after the reconnection")
 
 	output, err := bob.TryRun("git", "causal", "submit")
 
-	t.Log(output)
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "Push through another replica")
 	setFreeBytes(t, sizePath, 120<<20)
 	waitUntilGitSucceeds(t, bob, "causal", "submit")
-	carol := w.Clone("carol", "c")
+	carol = w.Clone("carol", "c")
 	require.Equal(t, "provisional", carol.ReadFile("First.txt"))
 	require.Equal(t, "after the reconnection", carol.ReadFile("Second.txt"))
 	require.Equal(t, w.content, carol.ReadFile(mapPath))

@@ -64,35 +64,3 @@ func TestKnownIssuePushIsAcceptedIfItsPullOfAnUnrecognizedCopyDropsARevert(t *te
 		})
 	}
 }
-
-func TestKnownIssueReplayTakesASiblingCommitWithTheSameAuthorTimeForAnAmend(t *testing.T) {
-	t.Parallel()
-	cluster := startPartitionableCluster(t)
-	repository, _ := seedRepository(cluster)
-	bob := repository.Clone("bob", "c")
-	parent := bob.GetRevision("HEAD")
-	commitSibling := func(path string) string {
-		bob.RunGit("reset", "--hard", parent)
-		bob.WriteFile(path, path)
-		bob.RunGit("add", path)
-		bob.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "--message", "Add "+path)
-		return bob.GetRevision("HEAD")
-	}
-	first, second := commitSibling("first.txt"), commitSibling("second.txt")
-	cutOffReplicaC(cluster)
-	bob.RunGit("push", repository.GetURL("a"), first+":refs/for/main")
-	pushProvisionally(t, bob, second+":refs/for/main")
-
-	healAndWaitForEmptyJournal(t, cluster)
-
-	diverged := strings.Fields(bob.RunGit("ls-remote", "origin", "refs/diverged/*"))
-	testcluster.FailIfFixed(t, len(diverged) == 0, "no ref has diverged")
-	require.Contains(t, bob.RunGit("push", "origin", "HEAD:refs/heads/topic"), "another version of commit "+second[:12])
-	alice := repository.Clone("alice", "c")
-	require.NoFileExists(t, alice.GetPath("second.txt"))
-	alice.RunGit("pull", "--no-rebase", "--no-edit", "origin", diverged[1])
-	alice.RunGit("push")
-	carol := repository.Clone("carol", "c")
-	requireContent(t, carol, "first.txt", "first.txt")
-	requireContent(t, carol, "second.txt", "second.txt")
-}

@@ -139,7 +139,14 @@ func TestReplayDoesNotCombineACommitWithItsProvisionalRebasedAmend(t *testing.T)
 
 	bob.RunGit("fetch")
 	require.NotContains(t, bob.RunGit("ls-tree", "origin/main"), "amended.txt")
-	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "another version of commit")
+	diverged := waitForBobsDivergedRefs(t, repository, 1)[0]
+	require.Contains(t, diverged.Cause, "another version of commit")
+	bob.RunGit("reset", "--hard", "origin/main")
+	bob.RunGit("pull", "--no-rebase", "--no-edit", "origin", diverged.Ref)
+	bob.RunGit("push")
+	carol := repository.Clone("carol", "c")
+	requireContent(t, carol, "first.txt", "first.txt\n")
+	requireContent(t, carol, "second.txt", "second.txt\n")
 }
 
 // replayCommitWithRebasedAmend returns the files of main after the replay of a commit whose rebased amend the majority has.
@@ -227,5 +234,12 @@ func TestKnownIssueReplayTakesAnIndependentCommitOfTheSameSecondForAnAmend(t *te
 	bob.RunGit("fetch")
 	files := bob.RunGit("ls-tree", "--name-only", "origin/main")
 	testcluster.FailIfFixed(t, strings.Contains(files, "second.txt"), files)
-	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "another version of commit")
+	diverged := waitForBobsDivergedRefs(t, repository, 1)[0]
+	require.Contains(t, diverged.Cause, "another version of commit")
+	bob.RunGit("reset", "--hard", "origin/main")
+	bob.RunGit("pull", "--no-rebase", "--no-edit", "origin", diverged.Ref)
+	bob.RunGit("push")
+	carol := repository.Clone("carol", "c")
+	requireContent(t, carol, "first.txt", "first.txt\n")
+	requireContent(t, carol, "second.txt", "second.txt\n")
 }
