@@ -12,6 +12,7 @@ before the fast-forward. The survivor had the commits, but no ref and no output 
 **Cost.** The state does not record a fast-forward, so a branch that started at that tip and was abandoned is listed too.
 `TestDiscardReportsADeletedBranchThatALostCommitHadMerged` had such a branch as its unlisted one, which now starts before the served tip.
 
-**What remains.** Stored commits that a rewind takes off a branch are not named if an existing branch, or the old tip of a forced update, has them.
+**What remains.** Stored commits that a rewind takes off a branch are not named if an existing branch, or the old tip of a forced update, has them
+(`TestKnownIssueDiscardDoesNotNameRewoundCommitsThatAnotherBranchHas`).
 
 **Test.** `TestDiscardReportsABranchThatWasFastForwardedAndDeletedBeforeTheLostPush`.

@@ -9,6 +9,7 @@ unedited carry and repeats the merge. The asset then moved, and its `.meta` was 
 
 **Fix.** `findRelocatedSidecars` omits the sidecar's resolution at both paths, which it pairs by GUID. Git's rename then takes an edit of the sidecar along.
 A sidecar that the user edited in the merge itself, that conflicts, or that has no GUID keeps its resolution, so that no edit is lost.
+It is then at both paths (`TestKnownIssueSidecarIsAtBothPathsWhenAMergeLosesTheCarryOfAMoveBack`).
 
 **Wrong guess.** The stock pull's rename/delete conflict and the `rescue` in the seed are not needed.
 

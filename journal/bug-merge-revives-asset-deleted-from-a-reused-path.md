@@ -12,7 +12,8 @@ did not put the asset back after merging it, the merge is refused as a discard. 
 
 **Cost.** Such a merge needs a choice, or `-o overwrite`. The check reads the links of a move's source path only if this scope has changed that path at least twice, or moved a file to it.
 
-**Not covered.** If this scope moved the asset instead, and the user keeps both destinations in a stock merge, the push is accepted.
+**Not covered.** If this scope moved the asset instead, and the user keeps both destinations in a stock merge, the push is accepted
+(`TestKnownIssueStockMergeKeepsBothDestinationsOfAnAssetWhosePathWasReused`).
 
 **Tests.** The scenarios `move_in_another_scope_does_not_undo_a_delete_at_a_reused_path` and `move_in_another_scope_does_not_undo_a_replacing_move`, three beside them that must be accepted, and the model script
 `stock-merge-of-another-scopes-move-from-a-reused-path`.

@@ -11,7 +11,8 @@ The copy must have its original's committer time. The server keeps that time, an
 
 **Cost.** One read of each new merge, and of each new commit in such a push.
 
-**Limits.** A merge with another message is not searched. By reading, nor is a copy found if its original was accepted on another branch before.
+**Limits.** A merge with another message is not searched. Nor is a copy found if the majority has accepted its original on another branch during the partition.
+`TestKnownIssuePushIsAcceptedIfItsPullOfAnUnrecognizedCopyDropsARevert` shows both. If that branch was pushed before the partition, the pull keeps the revert.
 
 **Rejected.** The committer time alone would refuse a script's cherry-pick within one second. A commit header would give one submit different ids at two replicas.
 

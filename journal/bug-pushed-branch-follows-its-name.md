@@ -36,3 +36,5 @@ looked it up since. A name that is reused within one scope is not detected, but 
 
 **Tests.** `TestPushedBranchDoesNotFollowItsNameIntoAnotherScope`, `TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope`,
 `TestLocalBranchChangesItsScopeOnlyWithItsOrigin`, and the three tests that follow them.
+
+The expected failures of what remains are in `test/artist/knownissue_scope_test.go`.

@@ -11,4 +11,5 @@ The user's edit was thus in stage 2, which the rescue took for the upstream vers
 **Tests.** `TestRescueInARebaseSavesAnEditThatGitMovedOntoAConflict`, `TestRescueInARebaseSavesAMovedVersionThatGitMergedWithAnEdit`, and the model's script `rescue-in-a-rebase-of-a-move-with-redirector`.
 
 **Second fix.** A model tester found that the first one held only without setup. The merge driver leaves one stage on disk without markers, which passed for the user's
-resolution and was saved in place of the picked version. It is now recognized. If the user has already staged a side, the rescue still omits their edit of the renamed file, which stays in the reflog.
+resolution and was saved in place of the picked version. It is now recognized. If the user has already staged a side, the rescue has only that side,
+and their other version stays in the reflog (`TestKnownIssueRescueAfterStagingASideSavesOneOfTwoCollidingVersions`).

@@ -8,6 +8,6 @@
 
 **Fix.** The query says how many of the clone's recorded removals its later push has undone, and the server ignores that many.
 
-**Left, by reading.** The clone has no record of a removal that was made elsewhere. The commits then stay fetchable by id.
+**Left.** The clone has no record of a removal that was made elsewhere (`TestKnownIssueResendOmitsAPushThatUndidAnotherClonesRemoval`). The commits then stay fetchable by id.
 
 **Test.** `TestResendRepeatsAPushThatUndidARemovalInTheBackup`.

@@ -14,6 +14,7 @@ that edit: `lock --take` and `restore`. The advised `submit --overwrite` left th
 **Rejected, untried.** Withholding the carry. Its removal drops every unpushed change of the file, the earlier edit too.
 Without the carry alone, a user who chose to discard the edit would publish it over the latest version.
 
-**Limits.** A stock `git push` sends the commits as they are, without the uncommitted restore. While the carry is there, `git causal merge` asks for a side although both have the same bytes.
+**Limits.** A stock `git push` is refused as a discard, but with the advised `-o overwrite` it sends the commits without the uncommitted restore
+(`TestKnownIssueStockPushPublishesACarryOverAnEditWhoseRestoreIsUncommitted`). While the carry is there, `git causal merge` asks for a side although both have the same bytes.
 
 **Second fix.** A model tester found that `--land` with another path skipped the check. It now skips only the files that it selects.

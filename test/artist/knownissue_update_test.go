@@ -228,3 +228,29 @@ func TestKnownIssueSubmitLeavesANewFileInARenamedDirectoryThatHadOneFile(t *test
 	bob.runCausal("submit", "-m", "Move the file")
 	s.expectPushed("main", "Manual/new.txt", "new\n")
 }
+
+func TestKnownIssueMergeDropsTheRevertOfASettingThatCameWithACarriedMove(t *testing.T) {
+	s, _, bob := joinWithSettings(t)
+	alice, carol := s.joinWithClone("alice", "a"), s.joinWithClone("carol", "a")
+	reverted, revived := formatSettings(harborGUID, 0, 1024), formatSettings(harborGUID, 0, 32)
+	bob.RunGit("switch", "-c", "props")
+	bob.writeSettings(0, 32)
+	bob.edit(harbor, "harbor by bob")
+	carol.RunGit("switch", "-c", "layout")
+	carol.runCausal("lock", "--sync", harbor)
+	carol.moveWithSidecar(harbor, bay)
+	carol.submitFiles(map[string]string{bay: "harbor by carol"})
+	alice.runCausal("lock", "--take", harbor)
+	alice.runCausal("lock", bay)
+	alice.expectFile(bayMeta, revived)
+	alice.submitFiles(map[string]string{bay: "harbor by alice", bayMeta: reverted})
+
+	output := alice.runWronglyAccepted("causal", "merge", "props")
+
+	testcluster.FailIfFixed(t, alice.ReadFile(bayMeta) == reverted, output)
+	alice.expectFile(bayMeta, revived)
+	alice.CommitFile(bayMeta, reverted)
+	alice.runCausal("submit")
+	s.expectPushed("main", bayMeta, reverted)
+	s.expectPushed("main", bay, "harbor by alice")
+}
