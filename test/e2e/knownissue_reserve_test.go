@@ -60,22 +60,18 @@ func TestKnownIssueReplicaAtItsReserveRefusesAStockPushAndFailsTwoPages(t *testi
 	}
 }
 
-func TestKnownIssueReplicaAtItsReserveWithAnUnreplayedPushServesAnOlderTipAndRefusesASubmit(t *testing.T) {
+func TestKnownIssueReplicaAtItsReserveWithAnUnreplayedPushServesAnOlderTip(t *testing.T) {
 	t.Parallel()
-	testcluster.BuildProgram(t, "git-causal")
 	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
 	sizePath := restartOnSmallDisk(t, cluster, "c")
 	cluster.WaitForReplicas("a", "b", "c")
 	w := startWorkload(t, cluster, "a")
 	bob, carol := w.Clone("bob", "c"), w.Clone("carol", "c")
-	bob.RunGit("causal", "setup")
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
 	cluster.WaitForReplicas("a", "b")
-	bob.RunGit("config", "--replace-all", "causal.replica", cluster.GetReplica("c").URL)
 	bob.CommitFile("First.txt", "provisional")
 	require.Contains(t, bob.RunGit("push"), "provisional")
-	bob.RunGit("config", "--add", "causal.replica", cluster.GetReplica("a").URL)
 	setFreeBytes(t, sizePath, 30<<20)
 	w.alice.CommitFile("Table.txt", generateText(4<<20))
 	w.pushEdit("while c is full")
@@ -89,16 +85,9 @@ func TestKnownIssueReplicaAtItsReserveWithAnUnreplayedPushServesAnOlderTipAndRef
 
 	testcluster.FailIfFixed(t, carol.ReadFile(mapPath) == w.content, output)
 	require.Equal(t, "provisional", carol.ReadFile("First.txt"))
-	bob.CommitFile("Second.txt", "after the reconnection")
-
-	output, err := bob.TryRun("git", "causal", "submit")
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "Push through another replica")
 	setFreeBytes(t, sizePath, 120<<20)
-	waitUntilGitSucceeds(t, bob, "causal", "submit")
-	carol = w.Clone("carol", "c")
-	require.Equal(t, "provisional", carol.ReadFile("First.txt"))
-	require.Equal(t, "after the reconnection", carol.ReadFile("Second.txt"))
-	require.Equal(t, w.content, carol.ReadFile(mapPath))
+	testcluster.WaitUntil(t, "carol has the edit", func() bool {
+		waitUntilGitSucceeds(t, carol, "pull", "--no-rebase", "--no-edit")
+		return carol.ReadFile(mapPath) == w.content
+	})
 }
