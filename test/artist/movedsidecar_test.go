@@ -269,6 +269,25 @@ func TestSidecarEditFollowsAnAssetThatWasMovedWithANewGUID(t *testing.T) {
 	s.expectPushed("main", bayMeta, formatSettings(otherGUID, 0, 32))
 }
 
+func TestRevertOfAMergedSettingFollowsAnAssetWhosePathIsReused(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	bob.RunGit("switch", "-c", "props")
+	bob.submitSettings(0, 32)
+	alice.moveWithSidecar(harbor, bay)
+	alice.WriteFile(harbor, "a new asset")
+	alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit", "-m", "Move the harbor", "Maps")
+	alice.runCausal("merge", "props")
+	alice.expectFile(bayMeta, formatSettings(harborGUID, 0, 32))
+	bob.submitSettings(0, 1024)
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
 func TestRevertOfASettingFollowsAMoveAfterACrissCrossMerge(t *testing.T) {
 	t.Parallel()
 	// Git selects the newer of the two merge bases.

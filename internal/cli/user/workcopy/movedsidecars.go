@@ -352,6 +352,10 @@ func (m *sidecarMerger) findSharedVersion(ctx context.Context, edit displacedEdi
 // listVersions returns, oldest first, the sidecars with guid that the commits of side since the base have at paths.
 func (m *sidecarMerger) listVersions(ctx context.Context, side oid.ID, guid string, paths ...string) ([]File, error) {
 	arguments := []string{"--full-history", side.String()}
+	if !m.merge.IsCherryPick {
+		// A commit from before side merged the base has older versions, which a later revert can equal.
+		arguments = append(arguments, "--ancestry-path")
+	}
 	for _, base := range m.bases {
 		arguments = append(arguments, "^"+base.String())
 	}
