@@ -33,7 +33,10 @@ The base is the newest version that both sides have had. A GUID that exists nowh
 - One mispaired script made the sidecar of every deleted asset a conflict.
 - Where Git saw no rename at all, its conflict at the old path stayed, and the advice published an orphan.
 
-**Open.** A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook. No fix was tried for two more cases:
+**Open.** After a criss-cross merge of a reused path, both sides have the sidecar at its new path, and Git's own virtual base has the setting at the other asset, so a revert
+is dropped. Correcting the client's combined base did not help, because no edit is displaced in that merge. Two renames that both get new GUIDs can swap their edits, as Git pairs them.
+
+A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook. No fix was tried for two more cases:
 the revert of a squashed setting at a reused path, which is in neither side's diff, and a carried move with two destinations of one GUID.
 
 **Cost.** One more diff per merge or rebased commit. If an edit was displaced, the client also reads every sidecar that the other side changed. A sidecar that one side

@@ -322,6 +322,48 @@ func TestKnownIssueMergeDropsTheRevertOfASquashedSettingIfThePathIsReused(t *tes
 	alice.expectFile(bayMeta, formatSettings(harborGUID, 0, 32))
 }
 
+func TestKnownIssueRevertOfASettingIsDroppedAfterACrissCrossMergeOfAReusedPath(t *testing.T) {
+	_, alice, bob := joinWithSettings(t)
+	bob.RunGit("switch", "-c", "props")
+	bob.submitSettings(0, 32)
+	alice.moveWithSidecar(harbor, bay)
+	alice.WriteFile(harbor, "a new asset")
+	alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit", "-m", "Move the harbor", "Maps")
+	alice.runCausal("merge", "props")
+	bob.runCausal("merge", "main")
+	bob.CommitFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	bob.runCausal("submit")
+	alice.runCausal("submit")
+
+	output, err := alice.TryRun("git", "causal", "merge", "props")
+
+	testcluster.FailIfFixed(t, err != nil || alice.ReadFile(bayMeta) == formatSettings(harborGUID, 0, 1024), output)
+	alice.expectFile(bayMeta, formatSettings(harborGUID, 0, 32))
+}
+
+func TestKnownIssueRenamesWithNewGUIDsCanSwapTheirSettings(t *testing.T) {
+	const docksMeta, zone = docks + ".meta", "Maps/Zone.umap"
+	s, alice, bob := joinWithSettings(t)
+	alice.CommitFile(docksMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit")
+	bob.RunGit("pull")
+	firstGUID, secondGUID := strings.Repeat("1", 32), strings.Repeat("2", 32)
+	combineWithSetting("setting last", alice, bob, func() {
+		alice.moveWithSidecar(harbor, bay)
+		alice.moveWithSidecar(docks, zone)
+		alice.WriteFile(bayMeta, formatSettings(firstGUID, 0, 1024))
+		alice.WriteFile(zone+".meta", formatSettings(secondGUID, 0, 1024))
+		bob.WriteFile(docksMeta, formatSettings(otherGUID, 0, 64))
+		bob.RunGit("add", docksMeta)
+	})
+
+	output, err := bob.TryRun("git", "causal", "submit")
+
+	testcluster.FailIfFixed(t, err != nil || bob.ReadFile(bayMeta) == formatSettings(firstGUID, 0, 32), output)
+	s.expectPushed("main", bayMeta, formatSettings(firstGUID, 0, 64))
+}
+
 func TestKnownIssueCarryOfAMoveBesideACopyWithTheSameGUIDDropsASetting(t *testing.T) {
 	_, alice, bob := joinWithSettings(t)
 	alice.RunGit("switch", "-c", "props")
