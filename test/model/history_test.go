@@ -97,9 +97,8 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	case len(conflicts) == 0 && actor.state.operation == "merge":
 		// The pre-merge-commit hook has stopped it, or a conflict of Git's that leaves no unmerged path. The user keeps Git's result.
 		isRenameConflict := strings.Contains(finished.output, "CONFLICT (implicit dir rename)")
-		isMispaired := strings.Contains(finished.output, "sidecar to another asset")
-		if !isRenameConflict && !isMispaired && !strings.Contains(finished.output, "this merge brings it back") {
-			w.report(ruleNoAdvice, "the merge stopped without a conflict, a dropped undo or a misplaced sidecar edit")
+		if !isRenameConflict && !strings.Contains(finished.output, "this merge brings it back") {
+			w.report(ruleNoAdvice, "the merge stopped without a conflict or a dropped undo")
 		}
 		return w.tryRun(actor, "git commit --quiet --no-edit")
 	case len(conflicts) == 0:
