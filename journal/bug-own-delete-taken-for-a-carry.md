@@ -1,14 +1,18 @@
-# A push took the user's own delete for a carry from another scope
+# A push takes the user's own delete for a carry from another scope
 
-**Found by** the model test, seeds 4101017 and 4101007 (`harmless-refused`). A user takes another branch's delete or move with `lock --take`,
-switches to the trunk of another scope, locks the file there, and deletes or moves it. The push was refused as work from another branch.
+**Found by** the model test, seeds 4101017 and 4101007 (`harmless-refused`), also on 3b1b894. A user takes another branch's delete with `lock --take`,
+switches to the trunk of another scope, locks the file there, deletes it and runs `git push`. The push is refused as work from another branch.
+Nothing is lost, and the refusal offers `git causal submit --land`.
 
-**Cause.** `listRecommittedCarries` compared the commits with the working copy's last carry, whatever its scope, and any two deletes are equal.
+**Cause.** `listRecommittedCarries` compares the commits with the working copy's last carry, whatever its scope, and any two deletes are equal.
 
-**Fix.** The record of the private branch has its scope. In another scope the carry counts only if the user's commits also repeat
-another change of its local branch, as a squash does. It still counts if that branch was deleted, or the record is of an earlier release.
+**Failed fix, undone.** The carry's record got a scope, and counted in another scope only with evidence of a squash. Model testers then published another user's carried delete twice:
 
-**Rejected.** Ignoring every carry of another scope, or every delete, would let a squash publish a carried one.
+| Evidence | What defeated it |
+|---|---|
+| The commits have a blob of the carry's branch | A file that the squash merged by lines has none |
+| The commits change a file that differs on that branch | If the release already has the text fix, the squash has the same tree as the user's own delete |
 
-**Tests.** `TestOwnDeleteIsAcceptedBesideItsCarryInAnotherScope`, `TestSquashOfACarriedDeleteIntoAnotherScopeIsRefused`, and the script
-`push-of-a-delete-that-another-scope-has-carried`.
+No tree can tell those apart, and a needless refusal with a way on is the lesser bug. `TestSquashOfACarriedDelete…` guard against a repetition.
+
+**Test.** `test/model/testdata/open/push-of-a-delete-that-another-scope-has-carried.steps`.

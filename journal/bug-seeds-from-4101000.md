@@ -14,7 +14,7 @@
 | 4101056 | `sidecar-separated` | A regression, [fixed](bug-plan-overrides-merged-sidecar.md). Exempting a stopped squash from the check hid it, and was reverted |
 | 4101067 | `sidecar-separated` | [Fixed](bug-dropped-carry-leaves-a-sidecar.md) |
 | 4101055 | `edit-lost` | [Open](bug-rescue-squashes-merge-of-pushed-commits.md). Script: `open/forced-push-after-a-rescue-of-an-edit-from-before-locks` |
-| 4101017, 4101007 | `harmless-refused` | [Fixed](bug-own-delete-taken-for-a-carry.md) |
+| 4101017, 4101007 | `harmless-refused` | [Open; a fix was undone](bug-own-delete-taken-for-a-carry.md) |
 | 4101032 | `crash` | [The reader now restarts `git cat-file`](bug-object-reader-broken-pipe.md). The cause of that exit is unknown; a signal is likely |
 | 4101092 | `forked` | [Fixed](bug-restores-revive-replaced-asset-twice.md) |
 | 4101042 | `question-unneeded` | The model was wrong. A switch kept the staged result of `git merge --squash`, so the index had another commit's tree, as after an interrupted pull. The model now confirms in that state only. Script: `submit-after-a-switch-with-a-staged-squash` |

@@ -186,23 +186,6 @@ func takeDeleteAndLockInRelease(t *testing.T) (*studio, artist) {
 	return s, bob
 }
 
-func TestOwnDeleteIsAcceptedBesideItsCarryInAnotherScope(t *testing.T) {
-	t.Parallel()
-	for name, command := range map[string]string{
-		"delete and push": "git rm " + harbor + " && git commit -m Delete && git push",
-		"move and submit": "git mv " + harbor + " moved.uasset && git causal submit -m Move",
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, bob := takeDeleteAndLockInRelease(t)
-
-			bob.Run("sh", "-c", command)
-
-			require.Equal(t, bob.GetRevision("HEAD"), s.getTip("release"))
-			require.Empty(t, bob.RunGit("ls-tree", "HEAD", harbor))
-		})
-	}
-}
-
 func TestSquashOfACarriedDeleteIntoAnotherScopeIsRefused(t *testing.T) {
 	s, bob := takeDeleteAndLockInRelease(t)
 	bob.Run("sh", "-c", "git merge --squash main && git commit -m Notes")

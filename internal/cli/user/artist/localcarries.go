@@ -240,7 +240,7 @@ func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, p
 		return err
 	}
 	s.base = commit
-	private := workcopy.PrivateBranch{Tip: commit, Parent: parent, LocalBranch: s.workingCopy.Branch, Scope: scope}
+	private := workcopy.PrivateBranch{Tip: commit, Parent: parent, LocalBranch: s.workingCopy.Branch}
 	return s.workingCopy.WritePrivateBranch(private)
 }
 

@@ -36,13 +36,7 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 		return nil, err
 	}
 	if last != nil {
-		isUnrelated, err := s.isUnrelatedToLastCarry(ctx, local)
-		if err != nil {
-			return nil, err
-		}
-		if !isUnrelated {
-			histories = append(histories, last)
-		}
+		histories = append(histories, last)
 	}
 	var all []carry.File
 	for _, history := range histories {
@@ -54,37 +48,6 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 	}
 	slices.SortFunc(all, func(left, right carry.File) int { return strings.Compare(left.Path, right.Path) })
 	return slices.CompactFunc(all, func(left, right carry.File) bool { return left.Path == right.Path }), nil
-}
-
-// isUnrelatedToLastCarry reports whether the private branch is in another scope than local, and the user's commits cannot be a
-// squash of its local branch: except for carried deletes, they change only files of which that branch has the old version.
-func (s *Session) isUnrelatedToLastCarry(ctx context.Context, local localCarries) (bool, error) {
-	private := s.workingCopy.ReadPrivateBranch()
-	if private.Scope == "" || local.branch.Scope == "" || private.Scope == local.branch.Scope {
-		return false, nil
-	}
-	branchTip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+private.LocalBranch)
-	if err != nil || branchTip.IsZero() {
-		return false, err
-	}
-	differences, err := s.workingCopy.ListOwnDifferences(ctx, local.Tip)
-	if err != nil {
-		return false, err
-	}
-	for _, difference := range differences {
-		versions, err := s.workingCopy.LookUpVersions(difference.New.Path, private.Tip, branchTip)
-		if err != nil {
-			return false, err
-		}
-		isInCarry := versions[0].ID == difference.New.ID
-		if difference.New.IsAbsent() && isInCarry {
-			continue
-		}
-		if isInCarry || versions[1].ID != difference.Old.ID {
-			return false, nil
-		}
-	}
-	return true, nil
 }
 
 // readOtherBranchCarries returns the histories of the other local branches, even deleted ones, on which this working copy holds locks in scope.

@@ -21,8 +21,6 @@ type PrivateBranch struct {
 	Parent oid.ID `json:"parent"`
 	// LocalBranch is the branch for which the carry was made.
 	LocalBranch string `json:"local_branch"`
-	// Scope is that of LocalBranch. It is empty in a record of an earlier release.
-	Scope string `json:"scope,omitempty"`
 }
 
 const privateBranchName = "causal-private-branch.json"
