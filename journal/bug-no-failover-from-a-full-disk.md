@@ -15,7 +15,7 @@ A small upload no longer falls back to Git LFS after that refusal. A lock that s
 **What remains.** Stock `git push` does not fail over. A large upload fails over only after the retries of Git LFS. While the replica has a provisional push,
 `git pull` there gets the older tip without a warning. The pages `chain` and `unlanded` answer 500 while it lacks their commits.
 A submit does not fail over if the replica cannot replay a provisional push to its branch, because the refusal of `waitForEarlierPushes` lacks `DiskFullSuffix`.
-In 4 of 9 runs, that submit stopped earlier, with "Not a valid commit name" from `git merge-base`. What selects the outcome is unknown, so it has no test.
+In 4 of 9 runs, that submit stopped earlier, with "Not a valid commit name" from `git merge-base`. By reading, `rebuildSubmit` falls back to the committed tip, which that replica cannot serve. What selects the outcome is unknown, so it has no test.
 The stock push, the pull and the pages have expected failures in `test/e2e/knownissue_reserve_test.go`.
 
 **Test.** `TestSubmitFailsOverFromAReplicaWhoseDiskIsFull`.

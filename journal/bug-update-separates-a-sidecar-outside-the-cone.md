@@ -12,3 +12,5 @@ An editor then generates another GUID or deletes the sidecar, and a move of the 
 **Cost.** The update downloads such an asset.
 
 **Test.** `TestUpdateKeepsAnAssetAndItsSidecarTogetherOutsideTheCone`.
+
+**Regression.** The first version wrote an LFS pointer if the attribute was in a file outside the cone, a model tester found. Those files are now written to the temporary tree first.

@@ -34,3 +34,23 @@ func TestUpdateKeepsAnAssetAndItsSidecarTogetherOutsideTheCone(t *testing.T) {
 		s.expectPushed("main", sidecar, formatSettings(otherGUID, 1, 32))
 	}, asset, sidecar)
 }
+
+func TestUpdateAppliesAttributesFromOutsideTheConeToAKeptAsset(t *testing.T) {
+	const sound = "Audio/Own.wav"
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile("Audio/.gitattributes", "*.wav"+lfsAttributes)
+	alice.RunGit("push")
+	bob := s.joinWithCloneOptions("bob", "--dir", "Maps")
+	bob.WriteFile(sound, "own v1")
+	bob.WriteFile(sound+".meta", formatSettings(otherGUID, 0, 1024))
+	bob.runCausal("submit", "-m", "Add a sound")
+	alice.RunGit("pull")
+	alice.edit(sound, "own v2")
+	alice.edit(harbor, "harbor v1")
+
+	bob.runCausal("lock", "--sync", harbor)
+
+	bob.expectFile(sound, "own v2")
+	require.Empty(t, bob.RunGit("status", "--porcelain"))
+}

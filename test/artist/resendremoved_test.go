@@ -168,3 +168,19 @@ func TestResendOfASecondCloneOmitsACommitThatWasResentAndThenRemoved(t *testing.
 	require.Equal(t, desktop.GetRevision("HEAD"), studio.getTip("feature"))
 	require.NoFileExists(t, desktop.GetPath("mistake.txt"))
 }
+
+func TestResendKeepsAnotherUsersRemovalAfterALostRemovalAndItsUndo(t *testing.T) {
+	studio := startSingleReplicaStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.RunGit("switch", "-c", "feature")
+	alice.CommitFile("work.txt", "work\n")
+	alice.RunGit("push", "-u", "origin", "feature")
+	restore := studio.createBackup()
+	alice.Run("sh", "-c", "git push origin +main:feature && git push origin feature")
+	restore()
+	studio.join("bob", "a").RunGit("push", "origin", "+main:feature")
+
+	alice.runCausal("resend")
+
+	require.Equal(t, studio.getTip("main"), studio.getTip("feature"))
+}

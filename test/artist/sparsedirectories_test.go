@@ -105,3 +105,23 @@ func TestAdviceOfAConflictInASparseCloneCanKeepADelete(t *testing.T) {
 		})
 	}
 }
+
+func TestAdviceOfAConflictKeepsAResolvedFileThatHasLeftTheSparseCheckout(t *testing.T) {
+	const path = "Props/readme.txt"
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.submitTextFile(path)
+	for _, branch := range []string{"props", "main"} {
+		alice.RunGit("switch", "-C", branch, "origin/main")
+		alice.CommitFile(path, branch+"\n")
+		alice.RunGit("push", "origin", branch)
+	}
+	bob := s.joinWithCloneOptions("bob", "--dir", "Maps")
+	refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
+	bob.WriteFile(path, "resolved\n")
+	bob.Run("sh", "-c", "git add --sparse "+path+" && git sparse-checkout reapply")
+
+	bob.runCure(refusal)
+
+	s.expectPushed("main", path, "resolved\n")
+}

@@ -122,6 +122,8 @@ type oldTipsByRef map[string][]removedTip
 type removedTip struct {
 	id       oid.ID
 	sequence uint64
+	// isByCaller reports that the user who asks has made the removal.
+	isByCaller bool
 }
 
 // listOldTips reads the whole audit log, so callers first check that the ref can have an entry.
@@ -129,7 +131,7 @@ func (s *session) listOldTips() oldTipsByRef {
 	oldTips := oldTipsByRef{}
 	for entry := range s.view.ScanAudit(s.request.Repository, 0) {
 		if tip, err := oid.Parse(entry.OldTip); err == nil {
-			oldTips[entry.Ref] = append(oldTips[entry.Ref], removedTip{tip, entry.Sequence})
+			oldTips[entry.Ref] = append(oldTips[entry.Ref], removedTip{tip, entry.Sequence, entry.Actor == s.request.Caller.Name})
 		}
 	}
 	return oldTips
@@ -185,7 +187,7 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 		if isContained {
 			removalCount++
 		}
-		if err != nil || removalCount > max(pushed.EarlierRemovalCount, 0) {
+		if err != nil || isContained && !oldTip.isByCaller || removalCount > max(pushed.EarlierRemovalCount, 0) {
 			return err == nil, err
 		}
 	}

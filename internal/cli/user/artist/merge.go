@@ -365,7 +365,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	}
 	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone, and "git add" no delete there.
 		paths := explain.QuotePaths(mapSlice(textConflicts, s.workingCopy.GetRelativePath)...)
-		commit = "git update-index --add --remove -- " + paths + " && " + strings.TrimSpace(commit)
+		commit = "git update-index --add --remove --ignore-skip-worktree-entries -- " + paths + " && " + strings.TrimSpace(commit)
 	} else {
 		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	}

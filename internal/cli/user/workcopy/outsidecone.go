@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/cli/user/worktree"
@@ -97,20 +96,26 @@ func (c *Copy) checkOutPartners(ctx context.Context, git gitcli.Runner, files []
 			hasKeptSidecar[trimSidecarSuffix(path)] = hasKeptSidecar[trimSidecarSuffix(path)] || chain.CanHaveGUID(path)
 		}
 	}
-	var input strings.Builder
+	var paths []string
 	for _, file := range files {
 		isPartner := hasKeptSidecar[file.Path] || chain.CanHaveGUID(file.Path) && isKept[trimSidecarSuffix(file.Path)]
 		if isPartner && file.Mode.IsRegular() && c.IsOnDisk(file.Path) {
-			input.WriteString(file.Path + "\x00")
+			paths = append(paths, file.Path)
 		}
 	}
-	if input.Len() == 0 {
+	if len(paths) == 0 {
 		return nil
 	}
-	if err := git.WithInput(input.String()).Run(ctx, "update-index", "--no-skip-worktree", "-z", "--stdin"); err != nil {
+	// The setting keeps the attributes files, which are written only for the filters, from counting as checked out.
+	git = git.WithSetting("sparse.expectFilesOutsideOfPatterns", "true")
+	if err := checkOutIndexedFiles(ctx, git, listAttributesPaths(paths), "--force"); err != nil {
 		return err
 	}
-	return git.WithInput(input.String()).Run(ctx, "checkout-index", "--index", "--force", "-z", "--stdin")
+	git = git.WithInput(gitcli.JoinFields(paths))
+	if err := git.Run(ctx, "update-index", "--no-skip-worktree", "-z", "--stdin"); err != nil {
+		return err
+	}
+	return git.Run(ctx, "checkout-index", "--index", "--force", "-z", "--stdin")
 }
 
 // checkOutOmittedAttributes writes the attributes files that apply to paths and that the sparse checkout
@@ -133,9 +138,14 @@ func (c *Copy) checkOutOmittedAttributes(ctx context.Context, paths []string) er
 		return err
 	}
 	// The index may have lost one to a staged move.
-	staged, err := c.Git.Read(ctx, append([]string{"--literal-pathspecs", "ls-files", "-z", "--"}, listFilePaths(files)...)...)
+	return checkOutIndexedFiles(ctx, c.Git, listFilePaths(files))
+}
+
+// checkOutIndexedFiles writes those of paths that the index has, also outside the cone, and leaves the index unchanged.
+func checkOutIndexedFiles(ctx context.Context, git gitcli.Runner, paths []string, options ...string) error {
+	staged, err := git.Read(ctx, append([]string{"--literal-pathspecs", "ls-files", "-z", "--"}, paths...)...)
 	if err != nil {
 		return err
 	}
-	return c.Git.WithInput(staged).Run(ctx, "checkout-index", "--ignore-skip-worktree-bits", "-z", "--stdin")
+	return git.WithInput(staged).Run(ctx, append([]string{"checkout-index", "--ignore-skip-worktree-bits", "-z"}, append(options, "--stdin")...)...)
 }
