@@ -1,6 +1,6 @@
 # An absent binary file named like a sidecar could not be locked
 
-**Found by** a tester of the day's fixes. A regression of the rule that an absent `.meta`, `.uid` or `.import` file is mergeable.
+**Found by** a model tester of recent fixes. A regression of the rule that an absent `.meta`, `.uid` or `.import` file is mergeable.
 
 **Symptom.** The merge of a release that had added `model.ckpt.meta` could not land. The push asked for a lock, and the lock was refused.
 

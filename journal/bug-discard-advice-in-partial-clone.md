@@ -1,6 +1,6 @@
 # The push that `recover --discard-absent` advised failed in a partial clone
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** `git fetch origin ID && git merge ID && git push` ended with `missing object` if the commits had two edits of an asset. A second push worked.
 

@@ -1,6 +1,6 @@
 # `recover --discard-absent` advised merging a commit that a forced push had removed
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** A forced push removed a stored commit and a lost one above it. The stored one was listed as "on no branch", and the advised merge published it again.
 

@@ -1,6 +1,6 @@
 # `recover --discard-absent` took a fast-forwarded and deleted branch off the trunk without naming it
 
-**Found by** a tester of the core.
+**Found by** a model tester of the core.
 
 **Symptom.** After the last served tip, `main` was fast-forwarded to `feature`, `feature` was deleted, and a push to `main` was lost. `main` went back to
 before the fast-forward. The survivor had the commits, but no ref and no output line named them.

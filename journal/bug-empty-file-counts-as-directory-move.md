@@ -1,6 +1,6 @@
 # An empty file made a deleted directory count as moved
 
-**Found by** a tester of [the check for moved directories](bug-submit-ignores-directory-move.md).
+**Found by** a model tester of [the check for moved directories](bug-submit-ignores-directory-move.md).
 
 **Symptom.** One user deleted a directory with empty files and added an unrelated `.gitkeep`. Another's new file in that directory was refused until a merge.
 

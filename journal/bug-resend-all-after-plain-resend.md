@@ -1,6 +1,6 @@
 # After a plain `resend`, `resend --all` sent nothing
 
-**Found by** a tester of the operator's tools.
+**Found by** a model tester of the operator's tools.
 
 **Symptom.** Bob had pulled Alice's edit, which a restore lost. His `resend` left it to her. When her laptop turned out to be gone, his `resend --all` printed "Nothing to resend".
 

@@ -1,6 +1,6 @@
 # A deleted and restored function caused a needless conflict
 
-**Found by** a tester of the day's fixes, with a fuzzer. A regression of [finding a revert in a resolution](bug-merge-drops-revert-in-a-resolution.md).
+**Found by** a model tester of recent fixes, with a fuzzer. A regression of [finding a revert in a resolution](bug-merge-drops-revert-in-a-resolution.md).
 
 **Symptom.** One branch deleted a function and restored it, and the other changed the neighboring functions. Git merged them, but `git causal merge` reported a conflict with a second copy.
 
