@@ -96,7 +96,8 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	switch {
 	case len(conflicts) == 0 && actor.state.operation == "merge":
 		// The pre-merge-commit hook has stopped it, or a conflict of Git's that leaves no unmerged path. The user keeps Git's result.
-		isRenameConflict := strings.Contains(finished.output, "CONFLICT (implicit dir rename)")
+		isRenameConflict := strings.Contains(finished.output, "CONFLICT (implicit dir rename)") ||
+			strings.Contains(finished.output, "CONFLICT (directory rename split)")
 		if !isRenameConflict && !strings.Contains(finished.output, "this merge brings it back") {
 			w.report(ruleNoAdvice, "the merge stopped without a conflict or a dropped undo")
 		}
