@@ -29,7 +29,8 @@ The base is the newest version that both sides have had. A GUID that exists nowh
 - In a chain of two renames, Git's wrong destination kept a copy of the edit. Resetting every added sidecar with a new GUID then broke a move whose GUID was generated again.
 - A third tester found that after a criss-cross merge, a revert was no edit against the one base that Git names, so the reset undid it. The plan had always done that for
   an unmergeable asset. The client now merges two bases first. With more, it resets no moved sidecar.
-- A version from before the mover had merged the base counted as proof that it had a later revert.
+- A version from before the mover had merged the base counted as proof that it had a later revert. Ignoring all such commits then hid a squash from before an
+  unrelated merge, a fourth tester found. A commit is now ignored only if the base has a change of that sidecar which it lacks.
 - One mispaired script made the sidecar of every deleted asset a conflict.
 - Where Git saw no rename at all, its conflict at the old path stayed, and the advice published an orphan.
 

@@ -288,6 +288,24 @@ func TestRevertOfAMergedSettingFollowsAnAssetWhosePathIsReused(t *testing.T) {
 	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
 }
 
+func TestRevertOfASquashedSettingStaysAfterBothSidesMergeAThirdBranch(t *testing.T) {
+	s, alice, bob := squashSettingAndMove(t, true)
+	alice.CommitFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCausal("submit")
+	carol := s.joinWithClone("carol", "a")
+	carol.RunGit("switch", "--no-track", "-c", "code", "origin/props~")
+	carol.submitTextFile("code.txt")
+	for _, user := range []artist{alice, bob} {
+		user.runCausal("merge", "code")
+		user.runCausal("submit")
+	}
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+}
+
 func TestRevertOfASettingFollowsAMoveAfterACrissCrossMerge(t *testing.T) {
 	t.Parallel()
 	// Git selects the newer of the two merge bases.

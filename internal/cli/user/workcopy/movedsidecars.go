@@ -352,10 +352,6 @@ func (m *sidecarMerger) findSharedVersion(ctx context.Context, edit displacedEdi
 // listVersions returns, oldest first, the sidecars with guid that the commits of side since the base have at paths.
 func (m *sidecarMerger) listVersions(ctx context.Context, side oid.ID, guid string, paths ...string) ([]File, error) {
 	arguments := []string{"--full-history", side.String()}
-	if !m.merge.IsCherryPick {
-		// A commit from before side merged the base has older versions, which a later revert can equal.
-		arguments = append(arguments, "--ancestry-path")
-	}
 	for _, base := range m.bases {
 		arguments = append(arguments, "^"+base.String())
 	}
@@ -369,6 +365,13 @@ func (m *sidecarMerger) listVersions(ctx context.Context, side oid.ID, guid stri
 	}
 	var versions []File
 	for _, commit := range commits {
+		isOutdated, err := m.lacksChangeOfBase(ctx, commit, paths[0])
+		if err != nil {
+			return nil, err
+		}
+		if isOutdated {
+			continue
+		}
 		files, err := m.LookUpFiles(commit, paths)
 		if err != nil {
 			return nil, err
@@ -376,4 +379,22 @@ func (m *sidecarMerger) listVersions(ctx context.Context, side oid.ID, guid stri
 		versions = append(versions, slices.DeleteFunc(files, func(file File) bool { return m.ReadGUID(ctx, file) != guid })...)
 	}
 	return versions, nil
+}
+
+// lacksChangeOfBase reports whether commit is from before its side merged the base's version of filePath.
+// It then has older settings, which a later revert can equal.
+func (m *sidecarMerger) lacksChangeOfBase(ctx context.Context, commit oid.ID, filePath string) (bool, error) {
+	if m.merge.IsCherryPick {
+		return false, nil
+	}
+	for _, base := range m.bases {
+		forkPoint, err := m.FindMergeBase(ctx, commit, base)
+		if err != nil {
+			return false, err
+		}
+		if versions, err := m.LookUpVersions(filePath, forkPoint, base); err != nil || versions[0].ID != versions[1].ID {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
