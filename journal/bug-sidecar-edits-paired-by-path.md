@@ -31,6 +31,8 @@ The base is the newest version that both sides have had. A GUID that exists nowh
   an unmergeable asset. The client now merges two bases first. With more, it resets no moved sidecar.
 - A version from before the mover had merged the base counted as proof that it had a later revert. Ignoring all such commits then hid a squash from before an
   unrelated merge, a fourth tester found. A commit is now ignored only if the base has a change of that sidecar which it lacks.
+- A fifth then lost a setting that the other side had once tried and undone. All three were one mistake: equal content was taken for proof of a squash.
+  If the merge base and the shared version give different clean results, the sidecar is now a conflict.
 - One mispaired script made the sidecar of every deleted asset a conflict.
 - Where Git saw no rename at all, its conflict at the old path stayed, and the advice published an orphan.
 

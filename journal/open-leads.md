@@ -5,7 +5,6 @@ Model testers saw each of these once, or read it in the code. None is reduced, a
 | Area | Lead |
 |---|---|
 | Sidecars | A copy with a repeated GUID can receive the edit of the moved original |
-| Sidecars | A value that one side tried and undid can hide the other side's equal edit of a moved sidecar |
 | Sidecars | After a squash of a move and a second move, a merge conflicts at the original path. So does a moved script with `merge.renameLimit=1` |
 | Sidecars | `submit -m` of another path publishes an unedited carry if an earlier local commit changed its sidecar. That may be intended |
 | Merges | A release that moves two files repeatedly can give a conflict in `main`, which changed neither |

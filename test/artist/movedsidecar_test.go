@@ -288,7 +288,7 @@ func TestRevertOfAMergedSettingFollowsAnAssetWhosePathIsReused(t *testing.T) {
 	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
 }
 
-func TestRevertOfASquashedSettingStaysAfterBothSidesMergeAThirdBranch(t *testing.T) {
+func TestRevertOfASquashedSettingConflictsAfterBothSidesMergeAThirdBranch(t *testing.T) {
 	s, alice, bob := squashSettingAndMove(t, true)
 	alice.CommitFile(bayMeta, formatSettings(harborGUID, 0, 1024))
 	alice.runCausal("submit")
@@ -300,10 +300,31 @@ func TestRevertOfASquashedSettingStaysAfterBothSidesMergeAThirdBranch(t *testing
 		user.runCausal("submit")
 	}
 
-	alice.runCausal("merge", "props")
-	alice.runCausal("submit")
+	s.resolveMovedSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "props"), 1024)
+}
 
-	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+// resolveMovedSettings gives the bay maxSize in the conflict that refusal reports, and runs its advice on main.
+func (s *studio) resolveMovedSettings(user artist, refusal string, maxSize int) {
+	s.t.Helper()
+	require.Contains(s.t, refusal, "text files have conflicts: "+bayMeta+"\n")
+	user.WriteFile(bayMeta, formatSettings(harborGUID, 0, maxSize))
+	user.runCure(refusal)
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, maxSize))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestSettingThatTheMoverOnceTriedAndUndidConflicts(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.submitSettings(0, 32)
+	alice.submitSettings(0, 1024)
+	alice.moveWithSidecar(harbor, bay)
+	alice.WriteFile(harbor, "a new asset")
+	alice.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	alice.runCausal("submit", "-m", "Move the harbor", "Maps")
+	bob.RunGit("switch", "-c", "props")
+	bob.submitSettings(0, 32)
+
+	s.resolveMovedSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "props"), 32)
 }
 
 func TestRevertOfASettingFollowsAMoveAfterACrissCrossMerge(t *testing.T) {

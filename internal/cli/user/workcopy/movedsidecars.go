@@ -258,6 +258,13 @@ func (m *sidecarMerger) mergeIntoDestination(ctx context.Context, edit displaced
 		if base, isContained, err = m.findSharedVersion(ctx, edit, moved.Path); err != nil {
 			return err
 		}
+		isAmbiguous, err := m.isSharingAmbiguous(ctx, edit, moved, current, base, isContained)
+		if err != nil {
+			return err
+		}
+		if isAmbiguous {
+			base, isContained = File{}, false
+		}
 	}
 	if !isContained {
 		if isHandled, err := m.mergeVersionsAt(ctx, edit, base, moved, current); err != nil || !isHandled {
@@ -347,6 +354,23 @@ func (m *sidecarMerger) findSharedVersion(ctx context.Context, edit displacedEdi
 		}
 	}
 	return shared, false, nil
+}
+
+// isSharingAmbiguous reports whether edit merges into moved from the merge base, with another result than the shared
+// version gives. One side has then undone a change, and equal content does not prove that it was the other side's.
+func (m *sidecarMerger) isSharingAmbiguous(ctx context.Context, edit displacedEdit, moved, current, shared File, isContained bool) (bool, error) {
+	if m.merge.IsCherryPick && isContained || shared.ID == edit.base.ID && !isContained {
+		return false, nil
+	}
+	fromBase, isMerged, err := m.MergeFile(ctx, edit.base.ID, moved, edit.edited)
+	if err != nil || !isMerged {
+		return false, err
+	}
+	if isContained {
+		return fromBase.ID != moved.ID && fromBase.ID != current.ID, nil
+	}
+	fromShared, _, err := m.MergeFile(ctx, shared.ID, moved, edit.edited)
+	return fromShared.ID != fromBase.ID, err
 }
 
 // listVersions returns, oldest first, the sidecars with guid that the commits of side since the base have at paths.
