@@ -33,11 +33,15 @@ The base is the newest version that both sides have had. A GUID that exists nowh
   unrelated merge, a fourth tester found. A commit is now ignored only if the base has a change of that sidecar which it lacks.
 - A fifth then lost a setting that the other side had once tried and undone. All three were one mistake: equal content was taken for proof of a squash.
   If the merge base and the shared version give different clean results, the sidecar is now a conflict.
+- That conflict stopped the repair of a committed merge, and `merge=union` resolved it with both values. A sixth tester found both.
+  Falling back to the merge base for such a driver dropped the revert, so the client writes that conflict itself.
 - One mispaired script made the sidecar of every deleted asset a conflict.
 - Where Git saw no rename at all, its conflict at the old path stayed, and the advice published an orphan.
 
 **Open.** After a criss-cross merge of a reused path, both sides have the sidecar at its new path, and Git's own virtual base has the setting at the other asset, so a revert
 is dropped. Correcting the client's combined base did not help, because no edit is displaced in that merge. Two renames that both get new GUIDs can swap their edits, as Git pairs them.
+
+The check for an undone value is skipped if another key conflicts from the merge base. A conflict at the new path has only the mover's stage in the index.
 
 A stock rebase or cherry-pick, and a merge without setup or with another conflict, run no such hook. No fix was tried for two more cases:
 the revert of a squashed setting at a reused path, which is in neither side's diff, and a carried move with two destinations of one GUID.

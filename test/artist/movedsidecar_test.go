@@ -307,10 +307,52 @@ func TestRevertOfASquashedSettingConflictsAfterBothSidesMergeAThirdBranch(t *tes
 func (s *studio) resolveMovedSettings(user artist, refusal string, maxSize int) {
 	s.t.Helper()
 	require.Contains(s.t, refusal, "text files have conflicts: "+bayMeta+"\n")
+	require.Regexp(s.t, "<<<<<<< HEAD\nmaxSize: 1024\n=======\nmaxSize: 32\n>>>>>>>", user.ReadFile(bayMeta))
 	user.WriteFile(bayMeta, formatSettings(harborGUID, 0, maxSize))
 	user.runCure(refusal)
 	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, maxSize))
 	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestRepairOfAStockMergeTakesAnAmbiguousSettingOffAnotherAsset(t *testing.T) {
+	s, alice, _ := squashSettingAndMove(t, true)
+	alice.CommitFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCausal("submit")
+	alice.RunGit("pull", "--no-rebase", "--no-edit", "--no-verify", "origin", "props")
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 1024))
+}
+
+func TestAmbiguousSettingConflictsDespiteAUnionDriver(t *testing.T) {
+	s, alice, _ := squashSettingAndMove(t, true)
+	alice.CommitFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	alice.CommitFile("Maps/.gitattributes", "*.meta merge=union\n")
+	alice.runCausal("submit")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "merge", "props")
+
+	require.Regexp(t, `(?s)^<<<<<<< HEAD\n.*maxSize: 1024\n=======\n.*maxSize: 32\n>>>>>>>`, alice.ReadFile(bayMeta))
+	alice.WriteFile(bayMeta, formatSettings(harborGUID, 0, 1024))
+	alice.runCure(refusal)
+	s.expectPushed("main", bayMeta, formatSettings(harborGUID, 0, 1024))
+}
+
+func TestKnownIssueMergeDropsASettingThatTheMoverOnceTriedBesideAnotherChange(t *testing.T) {
+	_, alice, bob := squashSettingAndMove(t, true)
+	for _, settings := range [][2]int{{1, 32}, {0, 32}, {0, 64}} {
+		alice.CommitFile(bayMeta, formatSettings(harborGUID, settings[0], settings[1]))
+	}
+	alice.runCausal("submit")
+	bob.submitSettings(1, 32)
+
+	output, err := alice.TryRun("git", "causal", "merge", "props")
+
+	testcluster.FailIfFixed(t, err != nil || alice.ReadFile(bayMeta) == formatSettings(harborGUID, 1, 64), output)
+	alice.expectFile(bayMeta, formatSettings(harborGUID, 0, 64))
 }
 
 func TestSettingThatTheMoverOnceTriedAndUndidConflicts(t *testing.T) {

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -91,4 +92,18 @@ func (c *Copy) MergeMode(ctx context.Context, file File, base, ours, theirs oid.
 		}
 	}
 	return file, nil
+}
+
+// writeWholeFileConflict returns a file with both versions between conflict markers, whatever the merge driver of its path.
+func (c *Copy) writeWholeFileConflict(ctx context.Context, ours, theirs File) (File, error) {
+	var content []byte
+	for index, marker := range []string{"<<<<<<< HEAD\n", "=======\n"} {
+		side, err := c.objects.read(c.Git, []File{ours, theirs}[index].ID, object.TypeBlob)
+		if err != nil {
+			return File{}, err
+		}
+		content = slices.Concat(content, []byte(marker), bytes.TrimSuffix(side, []byte("\n")), []byte("\n"))
+	}
+	ids, err := c.writeObjects(ctx, object.TypeBlob, append(content, ">>>>>>> incoming\n"...))
+	return File{Path: ours.Path, Mode: ours.Mode, ID: getFirst(ids)}, err
 }

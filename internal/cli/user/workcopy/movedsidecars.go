@@ -312,6 +312,11 @@ func (m *sidecarMerger) mergeVersionsAt(ctx context.Context, edit displacedEdit,
 		ours, theirs = theirs, ours
 	}
 	merged, isMerged, err := m.mergeVersions(ctx, m.merge.Ours, base, ours, theirs)
+	if err == nil && isMerged && base.IsAbsent() && ours.ID != theirs.ID {
+		// A driver that never conflicts, such as union, has kept both values of every key that differs.
+		merged, err = m.writeWholeFileConflict(ctx, ours, theirs)
+		isMerged = false
+	}
 	switch {
 	case err != nil || !isMerged && m.merge.IsCommitted:
 		return false, err
@@ -359,7 +364,8 @@ func (m *sidecarMerger) findSharedVersion(ctx context.Context, edit displacedEdi
 // isSharingAmbiguous reports whether edit merges into moved from the merge base, with another result than the shared
 // version gives. One side has then undone a change, and equal content does not prove that it was the other side's.
 func (m *sidecarMerger) isSharingAmbiguous(ctx context.Context, edit displacedEdit, moved, current, shared File, isContained bool) (bool, error) {
-	if m.merge.IsCherryPick && isContained || shared.ID == edit.base.ID && !isContained {
+	// Nobody can resolve a conflict in a committed merge, whose edit must still leave the other asset.
+	if m.merge.IsCommitted || m.merge.IsCherryPick && isContained || shared.ID == edit.base.ID && !isContained {
 		return false, nil
 	}
 	fromBase, isMerged, err := m.MergeFile(ctx, edit.base.ID, moved, edit.edited)
