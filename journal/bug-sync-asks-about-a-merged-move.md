@@ -6,6 +6,7 @@
 
 **Cause.** The lock was requested from the old shared base, and `refuseUnconfirmed` assumed that the pull would bring each link which that base lacks.
 
-**Fix.** It does not ask about such a link if HEAD contains its revision.
+**Fix.** It does not ask about such a link if HEAD contains its revision, and has that version of the file.
+The first attempt tested only the revision, which also holds below a retracted move. `TestDestinationOfARetractedMoveIsNotCalledDeleted` caught that.
 
 **Test.** `TestSyncDoesNotAskAboutALandedDeleteThatTheUserHasMerged`.

@@ -71,7 +71,13 @@ func (s *Session) requireConfirmation(
 	// An error leaves the confirmation required.
 	isInHead := func(link *api.Link) bool {
 		isContained, err := s.containsRevision(ctx, s.workingCopy.Head, link.Revision)
-		return isContained && err == nil
+		if err != nil || !isContained {
+			return false
+		}
+		// HEAD can have a retracted edit on top of that revision.
+		revision, _ := oid.Parse(link.Revision) // containsRevision has parsed it.
+		versions, err := s.workingCopy.LookUpVersions(link.Path, s.workingCopy.Head, revision)
+		return err == nil && versions[0].ID == versions[1].ID
 	}
 	if refusal := plan.refuseUnconfirmed(job, carried, isInHead); refusal != nil {
 		return refusal
