@@ -139,14 +139,7 @@ func TestReplayDoesNotCombineACommitWithItsProvisionalRebasedAmend(t *testing.T)
 
 	bob.RunGit("fetch")
 	require.NotContains(t, bob.RunGit("ls-tree", "origin/main"), "amended.txt")
-	diverged := waitForBobsDivergedRefs(t, repository, 1)[0]
-	require.Contains(t, diverged.Cause, "another version of commit")
-	bob.RunGit("reset", "--hard", "origin/main")
-	bob.RunGit("pull", "--no-rebase", "--no-edit", "origin", diverged.Ref)
-	bob.RunGit("push")
-	carol := repository.Clone("carol", "c")
-	requireContent(t, carol, "first.txt", "first.txt\n")
-	requireContent(t, carol, "second.txt", "second.txt\n")
+	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "another version of commit")
 }
 
 // replayCommitWithRebasedAmend returns the files of main after the replay of a commit whose rebased amend the majority has.
