@@ -22,7 +22,7 @@ import (
 //	keepalive: readBytes[8]
 const (
 	preambleMagic   = "CAUSRAFT"
-	protocolVersion = 5
+	protocolVersion = 6
 	preambleBytes   = len(preambleMagic) + 4
 	lengthBytes     = 4
 	// MaxFrameBytes exceeds the largest command by more than its envelope.

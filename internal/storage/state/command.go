@@ -20,7 +20,9 @@ const (
 	secondCommandFormat = 3
 	// thirdCommandFormat has the layout of commandFormat without release keys, and records of state format 3.
 	thirdCommandFormat = 4
-	commandFormat      = 5
+	// fourthCommandFormat has the layout of commandFormat, with records of state format 4.
+	fourthCommandFormat = 5
+	commandFormat       = 6
 )
 
 const (
@@ -128,7 +130,7 @@ func (c *command) decode(encoded []byte) error {
 		return errMalformedCommand
 	}
 	switch encoded[0] {
-	case firstCommandFormat, secondCommandFormat, thirdCommandFormat, commandFormat:
+	case firstCommandFormat, secondCommandFormat, thirdCommandFormat, fourthCommandFormat, commandFormat:
 	default:
 		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], commandFormat)
 	}

@@ -21,8 +21,8 @@ import (
 // diskFormat is the version of the keys and records on disk and in snapshots.
 // Format 2 adds optional fields, so data of format 1 needs no migration. Format 3 stores moves
 // with their links, and Scope.RecordsMoves marks the scopes that need no migration.
-// Format 4 adds optional fields and records.
-const diskFormat = 4
+// Formats 4 and 5 add optional fields and records.
+const diskFormat = 5
 
 var (
 	// ErrCorrupt reports stored state that cannot be decoded. See IsCorrupt.
