@@ -1,17 +1,8 @@
 package user
 
-import (
-	"context"
+import "github.com/spf13/cobra"
 
-	"github.com/spf13/cobra"
-
-	"causal.example/causal/internal/cli/user/artist"
-	"causal.example/causal/internal/cli/user/worktree"
-)
-
-func (a *application) newMergeHookCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: worktree.MergeHookSubcommand, Hidden: true, Args: cobra.NoArgs,
-		RunE: a.inSession(func(ctx context.Context, session *artist.Session, _ []string) error { return session.CheckMerge(ctx) }),
-	}
+// newMergeHookCommand accepts every merge. A clone can have a pre-merge-commit hook of an earlier release, which runs it.
+func (*application) newMergeHookCommand() *cobra.Command {
+	return &cobra.Command{Use: "check-merge", Hidden: true, Args: cobra.NoArgs, Run: func(*cobra.Command, []string) {}}
 }

@@ -155,3 +155,9 @@ func ParseTag(content []byte) (Tag, error) {
 	tag, _, err := cutTagTarget(content)
 	return tag, err
 }
+
+// GetSubject returns the first line of Message that is not blank.
+func (c *Commit) GetSubject() string {
+	subject, _, _ := strings.Cut(strings.TrimSpace(c.Message), "\n")
+	return strings.TrimSpace(subject)
+}

@@ -14,10 +14,7 @@ func installIndexHook(ctx context.Context, workingCopy *workcopy.Copy, reporter 
 	program, err := findProgram()
 	isInstalled := false
 	if err == nil && workingCopy.Config.Get("core.hookspath") == "" {
-		directory := filepath.Join(workingCopy.CommonDirectory, "hooks")
-		if isInstalled, err = worktree.InstallHook(directory, program); err == nil {
-			_, err = worktree.InstallMergeHook(directory, program)
-		}
+		isInstalled, err = worktree.InstallHook(filepath.Join(workingCopy.CommonDirectory, "hooks"), program)
 	}
 	if err != nil {
 		return err

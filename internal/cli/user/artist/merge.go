@@ -81,7 +81,6 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		result.NextCommand += " --overwrite"
 	}
 	previousHead := s.workingCopy.Head
-	s.reportMovedDirectories(ctx, job.ours, job.theirs, job.merged)
 	err = s.applyMerge(ctx, job, &result)
 	if job.carries != nil && s.workingCopy.Head != previousHead {
 		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
@@ -98,17 +97,6 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
 }
 
-// reportMovedDirectories names the new files that merged, the merge or rebase of ours and theirs, leaves at the old path of a directory.
-func (s *Session) reportMovedDirectories(ctx context.Context, ours, theirs, merged oid.ID) {
-	if merged == ours || merged == theirs {
-		return
-	}
-	// The merge has read the same trees, and no failure of a notice should stop it.
-	if paths, _ := s.workingCopy.ListFilesInMovedDirectories(ctx, ours, theirs, merged); len(paths) > 0 {
-		s.notifyInfo(describeMovedDirectory(paths), "Each file stays there. Move those that belong in the new directory before you submit.")
-	}
-}
-
 // mergeJob is the state of one merge command.
 type mergeJob struct {
 	mergeContext
@@ -119,6 +107,8 @@ type mergeJob struct {
 	// ours is HEAD with its merges corrected. merged has conflict markers if plan has textConflicts.
 	ours, merged oid.ID
 	plan         mergePlan
+	// relocations are those of plan.textConflicts that a renamed directory causes.
+	relocations []workcopy.Relocation
 	// carries is set if ours omits carried files, because a squash brings them.
 	carries *localCarries
 }
@@ -237,16 +227,16 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 			return err
 		}
 	}
-	merge, err := s.workingCopy.MergeLandedWork(ctx, job.ours, job.theirs, s.newOwnCommitFilter(ctx, job.ours, job.sourceBranch))
-	if err == nil {
-		err = s.workingCopy.AddIncomingRevertConflicts(ctx, &merge)
-	}
+	merge, err := s.workingCopy.MergeCommits(ctx, job.ours, job.theirs)
 	if err != nil {
 		return err
 	}
 	plan, err := s.planMerge(ctx, merge, job.mergeContext)
 	if err == nil {
 		err = s.decideSymlinkConflicts(ctx, merge, job.mergeContext, &plan)
+	}
+	if err == nil {
+		job.relocations, err = s.addRelocationConflicts(ctx, merge, &plan)
 	}
 	if err != nil {
 		return err
@@ -368,6 +358,9 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 		commit = "git update-index --add --remove --ignore-skip-worktree-entries -- " + paths + " && " + strings.TrimSpace(commit)
 	} else {
 		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
+	}
+	if len(job.relocations) > 0 {
+		return refuseRelocations(job.relocations, textConflicts, commit)
 	}
 	return refuse(CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),

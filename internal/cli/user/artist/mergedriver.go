@@ -39,57 +39,13 @@ func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case len(reply.Files) == 0:
 		return s.mergeByLine(ctx, files)
+	case len(listMergeHeads()) == 0 && s.workingCopy.GetOperationInProgress() != "rebase":
+		// A cherry-pick selects one change, and the order of two links does not say whether the later one has the earlier one's.
+		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case reply.Files[0].Revision == theirs:
 		return files.selectTheirs()
 	}
-	if len(listMergeHeads()) > 0 || s.workingCopy.GetOperationInProgress() == "rebase" {
-		return nil
-	}
-	if isUndone, err := s.isPickOfUndoneEdit(ctx, files); err != nil || isUndone {
-		return cmp.Or(s.protectUncommittedEdit(ctx, files), err, refuseDriverFiles(files))
-	}
-	// A link does not record whether its author built on the previous version or overwrote it.
-	s.notifyInfo("Kept this branch's later version of " + explain.FormatName(files.Path) +
-		`. If it lacks the change that you selected, use "git causal restore".`)
 	return nil
-}
-
-// isPickOfUndoneEdit reports whether files.Ours follows the link of files.Theirs without having its edit.
-// Outside a merge or a rebase, as in a cherry-pick, keeping files.Ours would skip the change that the user selected.
-func (s *Session) isPickOfUndoneEdit(ctx context.Context, files DriverFiles) (bool, error) {
-	sides, err := s.workingCopy.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
-	if err != nil {
-		return false, err
-	}
-	branch, err := s.findOperationBranch(ctx)
-	if err != nil {
-		return false, err
-	}
-	chain, _, err := s.fetchChain(ctx, branch.Scope, files.Path)
-	return isEditUndone(chain, sides[1].String(), sides[0].String()), err
-}
-
-// isEditUndone reports whether laterContent lacks the edit of the live link with editContent, because a delete or a
-// repeated earlier version lies between them. An unpushed laterContent counts as an edit of the head.
-func isEditUndone(chain api.Chain, editContent, laterContent string) bool {
-	hasEdit := map[string]bool{"": false}
-	if chain.Base != nil {
-		hasEdit[chain.Base.Content] = false
-	}
-	isInHead := false
-	for _, link := range chain.Links {
-		if link.Void {
-			continue
-		}
-		if _, isRepeated := hasEdit[link.Content]; !isRepeated {
-			hasEdit[link.Content] = isInHead || link.Content == editContent
-		}
-		isInHead = hasEdit[link.Content]
-	}
-	if _, isLinked := hasEdit[laterContent]; !isLinked {
-		hasEdit[laterContent] = isInHead
-	}
-	return hasEdit[editContent] && !hasEdit[laterContent]
 }
 
 func (f DriverFiles) selectTheirs() error {

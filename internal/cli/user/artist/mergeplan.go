@@ -62,21 +62,14 @@ func (s *Session) planMerge(ctx context.Context, merge workcopy.Merge, shared me
 	if err != nil {
 		return mergePlan{}, err
 	}
-	chosenPaths := slices.Clone(shared.omittedPaths)
 	for {
 		reply, _, err := s.server.PlanMerge(ctx, request)
 		if err != nil {
 			return mergePlan{}, err
 		}
-		for _, conflict := range reply.Conflicts {
-			chosenPaths = append(chosenPaths, mapSlice(conflict.Paths, api.DecodePath)...)
-		}
 		// The user's choices are patterns, and only the reply has the paths to match them against.
 		if !addChoices(&request, reply.Conflicts, shared) {
 			plan, err := s.applyMergeReply(ctx, merge, reply)
-			if err == nil {
-				err = s.mergeSidecarsByGUID(ctx, merge, chosenPaths, &plan)
-			}
 			plan.IsSquash = request.Kind == api.MergeKindSquash
 			return plan, err
 		}
@@ -90,15 +83,7 @@ func (s *Session) buildMergeRequest(
 		Scope: shared.scope, Kind: api.MergeKindMerge, OldTip: formatID(s.workingCopy.SharedBase),
 		Base: formatID(merge.Base), Ours: formatID(merge.Ours), Theirs: formatID(merge.Theirs),
 		BaseRevision: s.getBaseRevision(), SourceBranch: shared.sourceBranch,
-	}
-	// The server would decide a corrected sidecar from Base, which is what made Git's result wrong.
-	isCorrected := workcopy.MatchFiles(merge.Corrected)
-	for _, path := range merge.Conflicts {
-		if isCorrected(path) {
-			request.RevertConflictPaths = append(request.RevertConflictPaths, api.EncodePath(path))
-		} else {
-			request.ConflictPaths = append(request.ConflictPaths, api.EncodePath(path))
-		}
+		ConflictPaths: mapSlice(merge.Conflicts, api.EncodePath),
 	}
 	if s.base == s.workingCopy.SharedBase {
 		request.LockBranch = s.workingCopy.Branch
@@ -177,7 +162,6 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	plan.correctedPaths = mapSlice(files, func(file workcopy.File) string { return file.Path })
 	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
-	plan.correctedPaths = append(plan.correctedPaths, slices.DeleteFunc(slices.Clone(merge.Corrected), isDecided)...)
 	lostEdits, err := s.workingCopy.ListLostEdits(ctx, merge, mapSlice(reply.RenamedEdits, api.DecodePath), files)
 	if err != nil {
 		return plan, err
@@ -200,23 +184,6 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil
 	}
 	return plan, err
-}
-
-// mergeSidecarsByGUID corrects the sidecars of plan, except those of chosenPaths.
-func (s *Session) mergeSidecarsByGUID(ctx context.Context, merge workcopy.Merge, chosenPaths []string, plan *mergePlan) error {
-	correction, err := s.workingCopy.MergeSidecarsByGUID(ctx, merge, workcopy.SidecarQuery{
-		Tree: plan.Tree, TextConflicts: plan.textConflicts, PlannedPaths: plan.correctedPaths, ChosenPaths: chosenPaths,
-	})
-	if err != nil || len(correction.Files) == 0 {
-		return err
-	}
-	paths := mapSlice(correction.Files, func(file workcopy.File) string { return file.Path })
-	isReplaced := workcopy.MatchFiles(paths)
-	plan.textConflicts = append(slices.DeleteFunc(plan.textConflicts, isReplaced), correction.Conflicts...)
-	plan.correctedPaths = append(slices.DeleteFunc(plan.correctedPaths, isReplaced),
-		slices.DeleteFunc(paths, workcopy.MatchFiles(correction.Conflicts))...)
-	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, plan.Tree, correction.Files)
-	return err
 }
 
 // loadPlannedFiles downloads the revisions that are not the merge's own.

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,9 +19,15 @@ const mergeDroppedCure = "Keep both the pushed commits and yours:  git causal me
 
 // refuseRewrittenBranch refuses a request that would bring back pushed commits which the user has rewritten or dropped.
 func (s *Session) refuseRewrittenBranch(
-	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
+	ctx context.Context, branch api.Branch, isCutOff bool, request workcopy.PushRequest, options SubmitOptions,
 ) error {
 	dropped, tip, err := s.findDroppedCommits(ctx, branch)
+	if err == nil && (dropped.Tip.IsZero() || dropped.IsReset) {
+		var landed, landedTip oid.ID
+		if landed, landedTip, err = s.findDroppedSubmit(ctx, branch, isCutOff, request.Commit); !landed.IsZero() {
+			dropped, tip = workcopy.DroppedCommits{Tip: cmp.Or(dropped.Tip, landed)}, landedTip
+		}
+	}
 	if err != nil || dropped.Tip.IsZero() {
 		return err
 	}
@@ -35,11 +42,6 @@ func (s *Session) refuseRewrittenBranch(
 		s.notifyInfo(fmt.Sprintf("%s is a trunk, so it keeps the pushed commits that your reset dropped, up to %.12s.", name, dropped.Tip))
 		return nil
 	}
-	if dropped.IsReset {
-		if isLanded, err := s.hasForkPointChangesOf(ctx, dropped.Tip); err != nil || isLanded {
-			return err
-		}
-	}
 	switch paths, err := s.listAmendedEdits(ctx, branch.Scope, dropped.Tip, request.Commit); {
 	case err != nil:
 		return err
@@ -48,9 +50,9 @@ func (s *Session) refuseRewrittenBranch(
 			fmt.Sprintf("Keep the pushed commits, and add your result as a new one:  %s && git causal lock %s && %s",
 				explain.FormatFollowUpCommand(dropped.Tip.String()), explain.QuotePaths(paths...), options.formatCommand()))
 	case isTrunk:
-		return refuse(CodeLocalEdits, summary, name+" is a trunk, so its commits cannot be replaced, only reverted.", mergeCure)
+		return s.refuseDroppedCommit(ctx, branch, dropped.Tip, request.Commit, options, name+" is a trunk, so its commits cannot be replaced, only reverted.")
 	case tip != dropped.Tip:
-		return refuse(CodeLocalEdits, summary, "The pushed branch also has newer commits that your branch never had.", mergeCure)
+		return s.refuseDroppedCommit(ctx, branch, dropped.Tip, request.Commit, options, "The pushed branch also has newer commits that your branch never had.")
 	}
 	droppedPaths, err := s.listDroppedPaths(ctx, tip, request.Commit)
 	if err != nil {
@@ -185,20 +187,6 @@ func (s *Session) findRevertedPaths(ctx context.Context, base, tip oid.ID) (map[
 		delete(isReverted, path)
 	}
 	return isReverted, err
-}
-
-// hasForkPointChangesOf reports whether the pushed commit that HEAD builds on has all changes of commit, as after a squash.
-func (s *Session) hasForkPointChangesOf(ctx context.Context, commit oid.ID) (bool, error) {
-	forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
-	if err != nil || forkPoint.IsZero() {
-		return false, err
-	}
-	merge, err := s.workingCopy.MergeCommits(ctx, forkPoint, commit)
-	if err != nil {
-		return false, err
-	}
-	tree, err := s.workingCopy.GetTreeID(forkPoint)
-	return len(merge.Conflicts) == 0 && merge.Tree == tree, err
 }
 
 // formatForcedPush returns the command that replaces expectedTip with request.Commit, which has no withheld carry.

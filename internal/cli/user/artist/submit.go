@@ -199,7 +199,7 @@ func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) e
 }
 
 // findUnconfirmedCommit returns the newest commit in committedTip..s.base that the user has made, or has taken from
-// another branch, unless this clone has pushed it or its original to branch.
+// another branch, unless this clone has pushed it to branch.
 func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
 	record, recordError := s.store.ReadPushRecord()
 	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
@@ -224,15 +224,15 @@ func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, comm
 	if err := cmp.Or(pushedError, err, reflogError); err != nil {
 		return oid.Zero, err
 	}
-	isPushed := map[string]bool{}
+	isPushed := map[oid.ID]bool{}
 	for _, commit := range pushed {
-		isPushed[commit.CopyKey] = true
+		isPushed[commit.ID] = true
 	}
 	for _, commit := range commits {
 		// The server gives the merge that it makes for a submit the submitter's address.
 		isOwn := commit.CommitterEmail == ownEmail && len(commit.Parents) < 2
 		isMergeOfPush := len(commit.Parents) == 2 && slices.Contains(pushedTips, commit.Parents[1])
-		if (isOwn || isUnpulledTip[commit.ID] && !isMergeOfPush) && !isPushed[commit.CopyKey] {
+		if (isOwn || isUnpulledTip[commit.ID] && !isMergeOfPush) && !isPushed[commit.ID] {
 			return commit.ID, nil
 		}
 	}
@@ -250,7 +250,7 @@ func (s *Session) pushSubmission(
 		return oid.Zero, err
 	}
 	request := submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
-	if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
+	if err := s.refuseRewrittenBranch(ctx, branch, isCutOff, request, options); err != nil {
 		return oid.Zero, explainOfflineSubmit(err, options)
 	}
 	if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
@@ -285,7 +285,7 @@ func (s *Session) pushSubmission(
 	if !isCutOff && branch.Tip == formatID(s.base) {
 		request.KnownTip = s.base
 	}
-	revision, err := s.landCommit(ctx, branch, request, options)
+	revision, err := s.landRecordedCommit(ctx, branch, request, options)
 	if err != nil {
 		return oid.Zero, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 	}
@@ -339,10 +339,9 @@ func explainOfflineSubmit(err error, options SubmitOptions) error {
 		"  "+err.Error(), "Once you are connected:  "+options.formatCommand())
 }
 
-// landCommit pushes request.Commit and returns the revision that it became. The server rebuilds
-// it over unrelated work. If the same text file changed there too, or an earlier
-// attempt has already landed, landCommit rebuilds it here. It does so too if only the server's
-// result is refused, since the server combines trees without their chains.
+// landCommit pushes request.Commit and returns the revision that contains it. The server merges it with changes
+// of other paths. If the branch has changed the same text file, landCommit merges it here. It does so too
+// if only the server's merge is refused, since the server combines trees without their chains.
 func (s *Session) landCommit(
 	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
 ) (_ oid.ID, err error) {
@@ -354,8 +353,8 @@ func (s *Session) landCommit(
 		}
 		addRetryOptions(err, options)
 	}()
+	commit := request.Commit
 	for attempt := 1; ; attempt++ {
-		commit := request.Commit
 		replicaURL := s.server.GetReplicaURL()
 		revision, failure := s.pushToBranch(ctx, branch, request)
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
@@ -376,21 +375,21 @@ func (s *Session) landCommit(
 		if err == nil && !tip.IsZero() && attempt == 1 {
 			err = s.refuseRewrittenSubmit(ctx, branch, commit, tip, options)
 		}
-		rebuilt := commit
+		merged := commit
 		if err == nil && !tip.IsZero() {
-			rebuilt, err = s.rebuildSubmit(ctx, current, isStale, commit, tip)
+			merged, err = s.mergeSubmit(ctx, current, isStale, commit, tip)
 		}
 		switch {
-		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !s.isAcceptable(ctx, current.Scope, tip, rebuilt)):
+		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !s.isAcceptable(ctx, current.Scope, tip, merged)):
 			return oid.Zero, failure
 		case err != nil:
 			return oid.Zero, err
-		case rebuilt == tip:
+		case merged == tip:
 			return tip, nil
-		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL && (branch.Tip != "" || current.Tip == ""):
+		case merged == request.Commit && s.server.GetReplicaURL() == replicaURL && (branch.Tip != "" || current.Tip == ""):
 			return oid.Zero, failure
 		}
-		branch, request.Commit, request.KnownTip = current, rebuilt, oid.Zero
+		branch, request.Commit, request.KnownTip = current, merged, oid.Zero
 	}
 }
 
@@ -476,7 +475,7 @@ func (s *Session) explainConflict(ctx context.Context, submitted submission, err
 }
 
 // followSubmit moves the branch to the revision that it became, with the withheld carries on
-// top. If that fails, the next submit or sync recognizes the commits as landed and drops them.
+// top. If the working copy blocks that, the branch still gets submitted.commit as an ancestor.
 func (s *Session) followSubmit(
 	ctx context.Context, submitted submission, revision oid.ID, background *sync.WaitGroup,
 ) error {
@@ -489,6 +488,12 @@ func (s *Session) followSubmit(
 		background.Go(func() { _ = s.dropPrivateBranch(ctx) }) // After a failure, a later command repeats it.
 	}
 	err = s.moveBranchOnto(ctx, target, revision)
+	if isObstructed(err) && submitted.commit != s.workingCopy.Head && submitted.commit != revision {
+		// The submit has landed a copy without the withheld carries. A later submit would refuse the originals.
+		if copied, _, err := s.carryWithheldFiles(ctx, submitted, submitted.commit); err == nil {
+			_ = s.moveBranchOnto(ctx, copied, submitted.commit) // The first error is reported below.
+		}
+	}
 	if err == nil && len(withheld) > 0 {
 		// The locks are held already, and the next sync pushes the carry again if this fails.
 		_ = s.pushPrivateBranch(ctx, submitted.local.branch.Scope, target, revision)

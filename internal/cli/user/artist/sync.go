@@ -329,6 +329,11 @@ func refuseUnpushableEdits(reports []FileReport, consequence string) error {
 // applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
 func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carryPlan, ownCommits oid.ID) error {
 	branch := local.branch
+	if ownCommits != s.base {
+		if err := s.checkRelocations(ctx, ownCommits, plan.parent); err != nil {
+			return err
+		}
+	}
 	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
 	if err != nil {
 		return err
@@ -357,7 +362,6 @@ func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carry
 		return err
 	}
 	s.notifyInfo(describeSidecarConflicts(conflicts)...)
-	s.reportMovedDirectories(ctx, ownCommits, target, integrated)
 	if len(files) == 0 {
 		if s.workingCopy.ReadPrivateBranch().LocalBranch != branch.Name {
 			return nil

@@ -507,7 +507,7 @@ func (c *Copy) stashEdits(ctx context.Context, head oid.ID, edits []uncommittedE
 			tree, err = c.ReplaceFiles(ctx, headTree, files)
 		}
 		if err == nil {
-			commit, err = c.CreateCommit(ctx, tree, message, parents...)
+			commit, err = c.createTemporaryCommit(ctx, tree, message, parents...)
 		}
 		return commit
 	}

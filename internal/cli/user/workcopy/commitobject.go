@@ -1,9 +1,13 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strings"
+	"time"
 
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -27,13 +31,55 @@ func AddCarryTrailers(message string, revisions []string) string {
 	return strings.TrimRight(message, "\n") + "\n\n" + trailers.String()
 }
 
-// CreateCommit stores a commit by the current user, without moving any ref.
+// CreateCommit stores a commit by the current user, without moving any ref. It is signed if commit.gpgsign is set.
 func (c *Copy) CreateCommit(ctx context.Context, tree oid.ID, message string, parents ...oid.ID) (oid.ID, error) {
+	return c.commitTree(ctx, c.Git.WithInput(message), tree, parents...)
+}
+
+// createTemporaryCommit stores a commit that no branch will contain, so it never asks for a signing key.
+func (c *Copy) createTemporaryCommit(ctx context.Context, tree oid.ID, message string, parents ...oid.ID) (oid.ID, error) {
+	return readID(ctx, c.Git.WithInput(message), listCommitTreeArguments(tree, parents)...)
+}
+
+// commitTree runs "git commit-tree", which by itself ignores commit.gpgsign. The input of git is the message.
+func (c *Copy) commitTree(ctx context.Context, git gitcli.Runner, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
+	arguments := listCommitTreeArguments(tree, parents)
+	switch isEnabled, err := c.isSigningEnabled(ctx); {
+	case err != nil:
+		return oid.Zero, err
+	case isEnabled:
+		arguments = append(arguments, "-S")
+	}
+	return readID(ctx, git, arguments...)
+}
+
+func listCommitTreeArguments(tree oid.ID, parents []oid.ID) []string {
 	arguments := []string{"commit-tree", tree.String()}
 	for _, parent := range parents {
 		arguments = append(arguments, "-p", parent.String())
 	}
-	return readID(ctx, c.Git.WithInput(message), arguments...)
+	return arguments
+}
+
+// isSigningEnabled returns commit.gpgsign. It starts no process if that is unset.
+func (c *Copy) isSigningEnabled(ctx context.Context) (bool, error) {
+	if c.Config.Get("commit.gpgsign") == "" {
+		return false, nil
+	}
+	value, err := c.Git.Read(ctx, "config", "--type=bool", "--get", "commit.gpgsign")
+	return value == "true", err
+}
+
+// CommitSubmitMerge stores resolution, the result of merge, in the form of the server's merge of a submit: the parents
+// are the branch's tip merge.Theirs and the submitted commit merge.Ours, which gives the author and the subject.
+func (c *Copy) CommitSubmitMerge(ctx context.Context, merge Merge, resolution Resolution) (oid.ID, error) {
+	submitted, err := c.ReadCommit(merge.Ours)
+	if err != nil {
+		return oid.Zero, err
+	}
+	template := *submitted
+	template.Message = AddCarryTrailers(submitted.GetSubject()+"\n", resolution.CarriedRevisions)
+	return c.CopyCommit(ctx, &template, resolution.Tree, merge.Theirs, merge.Ours)
 }
 
 // CommitResolution stores resolution, the result of merge. It returns merge.Ours for a squash that adds nothing to it.
@@ -51,8 +97,32 @@ func (c *Copy) CommitResolution(
 	return c.CreateCommit(ctx, resolution.Tree, AddCarryTrailers(message, resolution.CarriedRevisions), parents...)
 }
 
-// CopyCommit stores a commit with the author and message of original.
-func (c *Copy) CopyCommit(
+// CopyCommit stores a commit with the author and message of original. If commit.gpgsign is set, it is
+// signed, and its committer is the current user, whose identity selects the key.
+func (c *Copy) CopyCommit(ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
+	switch isEnabled, err := c.isSigningEnabled(ctx); {
+	case err != nil:
+		return oid.Zero, err
+	case !isEnabled:
+		return c.copyUnsigned(ctx, original, tree, parents...)
+	}
+	copied := *original
+	copied.Parents = parents
+	if err := copied.AdvanceCommitTime(c.ReadCommit); err != nil {
+		return oid.Zero, err
+	}
+	git := c.Git.WithInput(copied.Message).WithSetting("i18n.commitEncoding", cmp.Or(copied.Encoding, "UTF-8")).WithEnvironment(
+		"GIT_AUTHOR_NAME="+copied.Author.Name, "GIT_AUTHOR_EMAIL="+copied.Author.Email,
+		"GIT_AUTHOR_DATE="+formatGitDate(copied.Author.Time), "GIT_COMMITTER_DATE="+formatGitDate(copied.Committer.Time))
+	return readID(ctx, git, append(listCommitTreeArguments(tree, parents), "-S")...)
+}
+
+func formatGitDate(date time.Time) string {
+	return fmt.Sprintf("@%d %s", date.Unix(), date.Format("-0700"))
+}
+
+// copyUnsigned is CopyCommit regardless of commit.gpgsign. Equal arguments give equal commits.
+func (c *Copy) copyUnsigned(
 	ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID,
 ) (oid.ID, error) {
 	copied := *original

@@ -1,87 +1,70 @@
 package workcopy
 
 import (
-	"cmp"
 	"context"
-	"path"
 	"slices"
+	"strconv"
+	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
-// ListFilesInMovedDirectories returns the paths that one of ours and theirs has added to a directory
-// which the other has moved, and that the commit merged still has there.
-func (c *Copy) ListFilesInMovedDirectories(ctx context.Context, ours, theirs, merged oid.ID) (paths []string, _ error) {
+// Relocation is Git's conflict about a file that one side of a merge has put into a directory which the other side has renamed.
+type Relocation struct {
+	Path string
+	// Destination is the path that Git suggests. It is empty if Git suggests none.
+	Destination string
+}
+
+// ListRelocations returns the conflicts of merge.directoryRenames=conflict, Git's default, in a merge of ours and theirs.
+func (c *Copy) ListRelocations(ctx context.Context, ours, theirs oid.ID) (relocations []Relocation, _ error) {
 	base, err := c.FindMergeBase(ctx, ours, theirs)
 	if err != nil || base.IsZero() || base == ours || base == theirs {
 		return nil, err
 	}
-	ourDifferences, oursError := c.Diff(ctx, base, ours)
-	theirDifferences, theirsError := c.Diff(ctx, base, theirs)
-	if err := cmp.Or(oursError, theirsError); err != nil {
-		return nil, err
-	}
-	sides, differences := []oid.ID{ours, theirs}, [][]Difference{ourDifferences, theirDifferences}
-	for index, mover := range sides {
-		isMoved, err := c.findMovedDirectories(mover, differences[index])
-		if err != nil {
-			return nil, err
-		}
-		for _, difference := range differences[1-index] {
-			added := difference.New.Path
-			if !difference.Old.IsAbsent() || !slices.ContainsFunc(listAncestorDirectories(added), func(directory string) bool { return isMoved[directory] }) {
-				continue
-			}
-			result, err := c.LookUpFile(merged, added)
-			if err != nil {
-				return nil, err
-			}
-			if !result.IsAbsent() && result.Path == added {
-				paths = append(paths, added)
-			}
-		}
-	}
-	return paths, nil
-}
-
-// findMovedDirectories selects the directories that tip lacks in their exact spelling, and that filekey.FindMoveSources
-// selects. A file has moved if differences delete it while they add one with the same name or non-empty content.
-func (c *Copy) findMovedDirectories(tip oid.ID, differences []Difference) (map[string]bool, error) {
-	isAdded, isAddedName, isAddedContent := map[filekey.Key]bool{}, map[string]bool{}, map[oid.ID]bool{}
-	for _, difference := range differences {
-		if difference.Old.IsAbsent() {
-			isAddedName[path.Base(difference.New.Path)], isAddedContent[difference.New.ID] = true, true
-			isAdded[filekey.FromPath(difference.New.Path)] = true
-		}
-	}
-	delete(isAddedContent, object.EmptyBlobID)
-	root, err := c.GetTreeID(tip)
+	output, err := readMergeTree(ctx, c.withLineDriver().WithSetting("merge.directoryRenames", "conflict"), "--messages", ours, theirs)
 	if err != nil {
 		return nil, err
 	}
-	var movedPaths []string
-	for _, difference := range differences {
-		if difference.New.IsAbsent() && (isAddedName[path.Base(difference.Old.Path)] || isAddedContent[difference.Old.ID]) {
-			movedPaths = append(movedPaths, difference.Old.Path)
-		}
+	relocations, directories := parseDirectoryConflicts(output)
+	if len(directories) == 0 {
+		return relocations, nil
 	}
-	isMoved := filekey.FindMoveSources(movedPaths, isAdded, filekey.MinMovedFileCount)
-	for directory := range isMoved {
-		entries, err := c.findEntries(root, directory)
+	for _, side := range []oid.ID{ours, theirs} {
+		differences, err := c.Diff(ctx, base, side)
 		if err != nil {
 			return nil, err
 		}
-		isMoved[directory] = !slices.ContainsFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree && entry.Path == directory })
+		for _, difference := range differences {
+			isInside := func(directory string) bool { return strings.HasPrefix(difference.New.Path, directory+"/") }
+			if difference.Old.IsAbsent() && slices.ContainsFunc(directories, isInside) {
+				relocations = append(relocations, Relocation{Path: difference.New.Path})
+			}
+		}
 	}
-	return isMoved, nil
+	return relocations, nil
 }
 
-// listAncestorDirectories returns the directories above filePath, nearest first, without the root.
-func listAncestorDirectories(filePath string) (directories []string) {
-	for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
-		directories = append(directories, directory)
+// parseDirectoryConflicts decodes the messages of "git merge-tree -z". Each has a count, that many paths, a
+// type that does not depend on the locale, and a text. splitDirectories were renamed to several destinations.
+func parseDirectoryConflicts(output string) (relocations []Relocation, splitDirectories []string) {
+	_, messages, _ := strings.Cut(output, "\x00\x00")
+	for fields := gitcli.SplitFields(messages); len(fields) > 0; {
+		pathCount, err := strconv.Atoi(fields[0])
+		if err != nil || pathCount < 1 || len(fields) < pathCount+3 {
+			break // Git can append advice about submodules.
+		}
+		paths := fields[1 : pathCount+1]
+		switch strings.TrimSpace(strings.TrimPrefix(fields[pathCount+1], "CONFLICT")) {
+		case "(directory rename suggested)", "(file in way of directory rename)", "(directory rename collision)":
+			for _, source := range paths[1:] {
+				relocations = append(relocations, Relocation{Path: source, Destination: paths[0]})
+			}
+		case "(directory rename unclear split)":
+			splitDirectories = append(splitDirectories, paths[0])
+		}
+		fields = fields[pathCount+3:]
 	}
-	return directories
+	return relocations, splitDirectories
 }

@@ -108,7 +108,7 @@ func (c *Copy) CommitInventory(ctx context.Context, inventory Inventory, message
 	for _, files := range [][]File{staged, final} {
 		newTree, err := c.ReplaceFiles(ctx, tree, files)
 		if err == nil && newTree != tree {
-			commit, err = readID(ctx, git, "commit-tree", newTree.String(), "-p", commit.String())
+			commit, err = c.commitTree(ctx, git, newTree, commit)
 		}
 		if tree = newTree; err != nil {
 			return oid.Zero, err

@@ -24,7 +24,8 @@ const lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B ||
 // just written. It then asks the server for that blob, and fails without a change. The next attempt finds it.
 const maxMergeAttempts = 2
 
-// withLineDriver also overrides the user's rename settings. Without rename detection, an edited sidecar would stay at its asset's old path.
+// withLineDriver also overrides the user's rename settings, so that a merge has the same result in every clone. It follows no
+// renamed directory, since a new path of an asset needs a lock. ListRelocations reports those conflicts.
 func (c *Copy) withLineDriver() gitcli.Runner {
 	return c.Git.WithSetting("merge.lfs.driver", lineDriver).WithSetting("merge.renames", "true").WithSetting("merge.directoryRenames", "false")
 }
@@ -44,15 +45,6 @@ type Merge struct {
 	// IsCommitted reports that Tree is the user's result. Resolved are the paths that the user resolved or changed.
 	IsCommitted bool
 	Resolved    []string
-
-	// Corrected are the paths whose result is not Git's, because Base lacks a change that both sides have had.
-	Corrected []string
-	// copiesBase is Base with the commits that both sides have as copies, or zero if there are none.
-	copiesBase oid.ID
-	// copiedCommits are those commits, on both sides.
-	copiedCommits []oid.ID
-	// ambiguousPaths are the files in which Ours makes and undoes a change that Theirs may have made independently.
-	ambiguousPaths []string
 }
 
 // mergeTrees returns Git's merge of two commits and the index records of its conflicts.
@@ -62,16 +54,24 @@ func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID
 
 // runMergeTree is mergeTrees with the settings of git.
 func runMergeTree(ctx context.Context, git gitcli.Runner, ours, theirs oid.ID) (tree oid.ID, stages []string, err error) {
-	var output string
-	for attempt := 0; attempt < maxMergeAttempts && output == ""; attempt++ {
-		output, err = git.Read(ctx, "merge-tree", "--write-tree", "-z", "--no-messages", ours.String(), theirs.String())
+	output, err := readMergeTree(ctx, git, "--no-messages", ours, theirs)
+	if err != nil {
+		return oid.Zero, nil, err
 	}
 	fields := gitcli.SplitFields(output)
-	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
-		return oid.Zero, nil, fmt.Errorf("merge %s into %s: %w", theirs, ours, err)
-	}
 	tree, err = oid.Parse(fields[0])
 	return tree, fields[1:], err
+}
+
+// readMergeTree returns the output of "git merge-tree", which is not empty. A conflict is no error.
+func readMergeTree(ctx context.Context, git gitcli.Runner, messageOption string, ours, theirs oid.ID) (output string, err error) {
+	for attempt := 0; attempt < maxMergeAttempts && output == ""; attempt++ {
+		output, err = git.Read(ctx, "merge-tree", "--write-tree", "-z", messageOption, ours.String(), theirs.String())
+	}
+	if output == "" || (err != nil && !gitcli.HasExitCode(err, 1)) {
+		return "", fmt.Errorf("merge %s into %s: %w", theirs, ours, err)
+	}
+	return output, nil
 }
 
 // MergeCommits merges theirs into ours without changing the working tree.
@@ -104,7 +104,7 @@ func (c *Copy) PickCommit(ctx context.Context, onto, commit oid.ID) (Merge, erro
 	}
 	// A sibling of the commit makes its parent the merge base, which "git
 	// merge-tree" has no option for before Git 2.40.
-	sibling, err := c.CopyCommit(ctx, original, ontoTree, original.Parents[0])
+	sibling, err := c.copyUnsigned(ctx, original, ontoTree, original.Parents[0])
 	if err != nil {
 		return Merge{}, err
 	}
@@ -194,33 +194,16 @@ func (c *Copy) Integrate(
 	}
 	// Under clock skew either list can have pushed commits, so equal lengths would not exclude a merge.
 	if slices.Equal(unpushed, commits) {
-		isSubmitted, err := c.findLandedCommits(ctx, local, target)
-		if err != nil {
-			return oid.Zero, err
-		}
 		rewritable, err := listRewritable(ctx, local)
 		if err != nil {
 			return oid.Zero, err
 		}
 		// The descendants of a rewritable commit are rewritable too.
-		firstCopied := slices.IndexFunc(commits, func(id oid.ID) bool { return !isSubmitted[id] })
-		canRebase := firstCopied < 0 || slices.Contains(rewritable, commits[firstCopied])
-		if canRebase && len(commits)-len(isSubmitted) > 1 {
-			isAmbiguous, err := c.hasAmbiguousRevert(ctx, local, target)
-			if err != nil {
-				return oid.Zero, err
-			}
-			canRebase = !isAmbiguous
-		}
-		if canRebase {
-			rewriting := Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve}
-			return c.Rewrite(ctx, local, rewriting)
+		if slices.Contains(rewritable, commits[0]) {
+			return c.Rewrite(ctx, local, Rewriting{Commits: commits, Onto: target, Resolve: resolve})
 		}
 	}
-	merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
-	if err == nil {
-		err = c.AddIncomingRevertConflicts(ctx, &merge)
-	}
+	merge, err := c.MergeCommits(ctx, local, target)
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -1,7 +1,6 @@
 package workcopy
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -18,12 +17,6 @@ import (
 // If that conflicts, it returns ours and false.
 func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File) (_ File, isMerged bool, _ error) {
 	return c.mergeLines(ctx, ancestor, ours, theirs)
-}
-
-// applyCleanHunks applies to target the hunks of the change from the blob ancestor to changed that do not conflict.
-func (c *Copy) applyCleanHunks(ctx context.Context, ancestor oid.ID, target, changed File) (File, error) {
-	file, _, err := c.mergeLines(ctx, ancestor, target, changed, "--ours")
-	return file, err
 }
 
 // mergeLines is MergeFile with options for "git merge-file".
@@ -92,18 +85,4 @@ func (c *Copy) MergeMode(ctx context.Context, file File, base, ours, theirs oid.
 		}
 	}
 	return file, nil
-}
-
-// writeWholeFileConflict returns a file with both versions between conflict markers, whatever the merge driver of its path.
-func (c *Copy) writeWholeFileConflict(ctx context.Context, ours, theirs File) (File, error) {
-	var content []byte
-	for index, marker := range []string{"<<<<<<< HEAD\n", "=======\n"} {
-		side, err := c.objects.read(c.Git, []File{ours, theirs}[index].ID, object.TypeBlob)
-		if err != nil {
-			return File{}, err
-		}
-		content = slices.Concat(content, []byte(marker), bytes.TrimSuffix(side, []byte("\n")), []byte("\n"))
-	}
-	ids, err := c.writeObjects(ctx, object.TypeBlob, append(content, ">>>>>>> incoming\n"...))
-	return File{Path: ours.Path, Mode: ours.Mode, ID: getFirst(ids)}, err
 }

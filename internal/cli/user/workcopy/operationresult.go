@@ -84,12 +84,12 @@ func (c *Copy) isStockSquash() bool {
 
 // createMergeSides returns two commits whose merge base has baseTree.
 func (c *Copy) createMergeSides(ctx context.Context, baseTree, oursTree, theirsTree oid.ID) (ours, theirs oid.ID, err error) {
-	base, err := c.CreateCommit(ctx, baseTree, "Base")
+	base, err := c.createTemporaryCommit(ctx, baseTree, "Base")
 	if err == nil {
-		ours, err = c.CreateCommit(ctx, oursTree, "Ours", base)
+		ours, err = c.createTemporaryCommit(ctx, oursTree, "Ours", base)
 	}
 	if err == nil {
-		theirs, err = c.CreateCommit(ctx, theirsTree, "Theirs", base)
+		theirs, err = c.createTemporaryCommit(ctx, theirsTree, "Theirs", base)
 	}
 	return ours, theirs, err
 }
@@ -144,8 +144,8 @@ func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]uncommittedEdit, er
 	if err != nil {
 		return nil, err
 	}
-	copiedChanges, copiedError := c.listFileChanges(ctx, source, start, 1)
-	newChanges, newError := c.listFileChanges(ctx, c.Head, start, 1)
+	copiedChanges, copiedError := c.listFileChanges(ctx, source, start)
+	newChanges, newError := c.listFileChanges(ctx, c.Head, start)
 	if err := cmp.Or(copiedError, newError); err != nil {
 		return nil, err
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/cli/user/worktree"
@@ -148,4 +150,8 @@ func checkOutIndexedFiles(ctx context.Context, git gitcli.Runner, paths []string
 		return err
 	}
 	return git.WithInput(staged).Run(ctx, append([]string{"checkout-index", "--ignore-skip-worktree-bits", "-z"}, append(options, "--stdin")...)...)
+}
+
+func trimSidecarSuffix(filePath string) string {
+	return strings.TrimSuffix(filePath, path.Ext(filePath))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
-// once had, and that neither it nor that of one of trunks has now. It returns none if tip, the current value of that ref, has a copy of each.
+// once had, and that neither it nor that of one of trunks has now. tip is the current value of that ref.
 func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID, trunks ...string) ([]oid.ID, error) {
 	earlierTips, err := c.ListEarlierTips(ctx, c.Branch, math.MaxInt32)
 	if err != nil {
@@ -40,19 +40,7 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID, trunk
 		arguments = append(arguments, "^"+c.GetTrackingRef(trunk))
 	}
 	unlanded, err := c.listCommits(ctx, arguments...)
-	removed := slices.DeleteFunc(unlanded, func(id oid.ID) bool { return isNew[id] })
-	if err != nil || len(removed) == 0 {
-		return nil, err
-	}
-	pairs, err := c.findCopies(ctx, commit, tip)
-	hasCopy := map[oid.ID]bool{}
-	for _, pair := range pairs {
-		hasCopy[pair.left] = true
-	}
-	if !slices.ContainsFunc(removed, func(id oid.ID) bool { return !hasCopy[id] }) {
-		return nil, err
-	}
-	return removed, err
+	return slices.DeleteFunc(unlanded, func(id oid.ID) bool { return isNew[id] }), err
 }
 
 // HasMergeWithOwnChanges reports a merge in excluded..commit with a change that none of its parents has. A rebase drops it.
@@ -82,5 +70,5 @@ func (c *Copy) JoinCommits(ctx context.Context, commits []oid.ID) (oid.ID, error
 		return oid.Zero, err
 	}
 	parents := slices.DeleteFunc(slices.Clone(commits), func(id oid.ID) bool { return isParent[id] })
-	return c.CreateCommit(ctx, tree, "Join the commits that a rebase omits\n", parents...)
+	return c.createTemporaryCommit(ctx, tree, "Join the commits that a rebase omits\n", parents...)
 }

@@ -173,39 +173,3 @@ func (c *Copy) ListLostDeletes(ctx context.Context, merge Merge, replacements []
 	}
 	return sources, nil
 }
-
-// addRenamedEditConflicts makes a conflict in exact of each mergeable one of paths whose edit Git has applied to an
-// unmergeable one. The server's plan decides that path, and does not know the base of exact.
-func (c *Copy) addRenamedEditConflicts(ctx context.Context, exact *Merge, paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
-	if err != nil {
-		return err
-	}
-	var renamedPaths []string
-	var unmergeableFiles []File
-	for _, path := range paths {
-		if isUnmergeable[path] {
-			unmergeableFiles = append(unmergeableFiles, File{Path: path})
-			continue
-		}
-		versions, versionsError := c.LookUpVersions(path, exact.Base, exact.Ours, exact.Theirs)
-		result, resultError := c.LookUpInTree(exact.Tree, path)
-		if err := cmp.Or(versionsError, resultError); err != nil {
-			return err
-		}
-		base, ours, theirs := versions[0], versions[1], versions[2]
-		if result.IsAbsent() && ours.IsAbsent() != theirs.IsAbsent() && ours.ID != base.ID && theirs.ID != base.ID {
-			renamedPaths = append(renamedPaths, path)
-		}
-	}
-	lostEdits, err := c.ListLostEdits(ctx, *exact, renamedPaths, unmergeableFiles)
-	if err != nil || len(lostEdits) == 0 {
-		return err
-	}
-	exact.Conflicts = append(exact.Conflicts, listFilePaths(lostEdits)...)
-	exact.Tree, err = c.ReplaceFiles(ctx, exact.Tree, lostEdits)
-	return err
-}

@@ -173,7 +173,7 @@ func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent
 		return oid.Zero, err
 	}
 	if tree != original.Tree || len(original.Parents) > 1 {
-		id, err = c.CopyCommit(ctx, original, tree, oldParent)
+		id, err = c.copyUnsigned(ctx, original, tree, oldParent)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -212,9 +212,6 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 		return oid.Zero, nil
 	}
 	merge, err := c.repeatResolutions(ctx, original, copied.Parents, MatchFiles(r.DroppedPaths))
-	if err == nil && r.RepairsMerges {
-		err = c.correctCommittedMerge(ctx, &merge, func(commit oid.ID) (bool, error) { return slices.Contains(r.Commits, commit), nil })
-	}
 	if err != nil {
 		return oid.Zero, err
 	}

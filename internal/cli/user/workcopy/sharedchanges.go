@@ -110,3 +110,27 @@ func (r rewriter) extractSharedChange(ctx context.Context, id oid.ID) (oid.ID, e
 	}
 	return c.createChild(ctx, base, newParentTree)
 }
+
+// mergeFromBase repeats merge with another merge base.
+func (c *Copy) mergeFromBase(ctx context.Context, merge Merge, base oid.ID) (Merge, error) {
+	sides := []oid.ID{merge.Ours, merge.Theirs}
+	for index, side := range sides {
+		tree, err := c.GetTreeID(side)
+		if err == nil {
+			sides[index], err = c.createChild(ctx, base, tree)
+		}
+		if err != nil {
+			return Merge{}, err
+		}
+	}
+	return c.MergeCommits(ctx, sides[0], sides[1])
+}
+
+// createChild stores a temporary commit.
+func (c *Copy) createChild(ctx context.Context, parent, tree oid.ID) (oid.ID, error) {
+	template, err := c.ReadCommit(parent)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.copyUnsigned(ctx, template, tree, parent)
+}

@@ -13,28 +13,16 @@ const (
 	HookName = "post-index-change"
 	// HookSubcommand examines the new index.
 	HookSubcommand = "record-index"
-	// MergeHookSubcommand examines a merge before Git commits it.
-	MergeHookSubcommand = "check-merge"
 	// SkipVariable turns the hook off if it is set. A program that sets it examines the index itself.
 	SkipVariable = "GIT_CAUSAL_SKIP_HOOKS"
 
-	hookHeader      = "#!/bin/sh\n# Written by \"git causal setup\", to detect an edit that was saved over a placeholder.\n"
-	mergeHookHeader = "#!/bin/sh\n# Written by \"git causal setup\", to stop a merge that drops a revert.\n"
+	hookHeader = "#!/bin/sh\n# Written by \"git causal setup\", to detect an edit that was saved over a placeholder.\n"
 )
 
 // InstallHook makes Git run program, a shell word, after it has written the index. It leaves the
 // user's own hook in directory alone, and returns false if that does not run HookSubcommand.
 func InstallHook(directory, program string) (isInstalled bool, err error) {
-	return writeHook(filepath.Join(directory, HookName), hookHeader, program, HookSubcommand, "true")
-}
-
-// InstallMergeHook is InstallHook for MergeHookSubcommand. Only a refusal, whose exit code is 6, stops the merge.
-func InstallMergeHook(directory, program string) (isInstalled bool, err error) {
-	return writeHook(filepath.Join(directory, "pre-merge-commit"), mergeHookHeader, program, MergeHookSubcommand, "test $? != 6")
-}
-
-// writeHook installs a hook that runs subcommand, and failureCommand if that fails.
-func writeHook(hookPath, header, program, subcommand, failureCommand string) (isInstalled bool, err error) {
+	hookPath := filepath.Join(directory, HookName)
 	if err := os.MkdirAll(filepath.Dir(hookPath), 0o777); err != nil {
 		return false, err
 	}
@@ -42,12 +30,12 @@ func writeHook(hookPath, header, program, subcommand, failureCommand string) (is
 	if err != nil {
 		return false, err
 	}
-	body, hasHeader := strings.CutPrefix(string(content), header)
+	body, hasHeader := strings.CutPrefix(string(content), hookHeader)
 	isOwnHook := hasHeader && !strings.Contains(strings.TrimSpace(body), "\n")
 	// The file behind a link may be versioned, or shared with other clones.
 	if _, linkError := os.Readlink(hookPath); linkError == nil || (len(content) > 0 && !isOwnHook) {
-		return strings.Contains(body, subcommand), nil
+		return strings.Contains(body, HookSubcommand), nil
 	}
-	script := header + `test -n "$` + SkipVariable + `" || ` + program + " " + subcommand + " </dev/null || " + failureCommand + "\n"
+	script := hookHeader + `test -n "$` + SkipVariable + `" || ` + program + " " + HookSubcommand + " </dev/null || true\n"
 	return true, maybe.WriteFile(hookPath, []byte(script), 0o777)
 }

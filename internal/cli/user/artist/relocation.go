@@ -1,0 +1,60 @@
+package artist
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// addRelocationConflicts makes a conflict in plan of each file that Git would move into a renamed directory, and returns them.
+// The file keeps its path, because only a commit of its own, with the lock, can move an asset.
+func (s *Session) addRelocationConflicts(ctx context.Context, merge workcopy.Merge, plan *mergePlan) (kept []workcopy.Relocation, _ error) {
+	relocations, err := s.workingCopy.ListRelocations(ctx, merge.Ours, merge.Theirs)
+	isConflict := workcopy.MatchFiles(plan.textConflicts)
+	for _, relocation := range relocations {
+		file, err := s.workingCopy.LookUpInTree(plan.Tree, relocation.Path)
+		if err != nil {
+			return nil, err
+		}
+		if !file.IsAbsent() && !isConflict(file.Path) {
+			kept, plan.textConflicts = append(kept, relocation), append(plan.textConflicts, file.Path)
+		}
+	}
+	return kept, err
+}
+
+// checkRelocations refuses to combine local with the pushed commit tip if Git reports a conflict about a renamed directory.
+func (s *Session) checkRelocations(ctx context.Context, local, tip oid.ID) error {
+	relocations, err := s.workingCopy.ListRelocations(ctx, local, tip)
+	if len(relocations) == 0 {
+		return err
+	}
+	return refuse(CodeMergeConflict, describeRelocations(relocations)+" Nothing was changed.",
+		"Merge them, which shows how to resolve each conflict:  git causal merge")
+}
+
+func describeRelocations(relocations []workcopy.Relocation) string {
+	paths := mapSlice(relocations, func(relocation workcopy.Relocation) string { return relocation.Path })
+	return "One side has added " + summarizePaths(paths) + " to a directory that the other has moved."
+}
+
+// refuseRelocations describes an unfinished merge. conflicts includes the paths of relocations, and commitCommand finishes it.
+func refuseRelocations(relocations []workcopy.Relocation, conflicts []string, commitCommand string) error {
+	const maxListedCount = 10
+	lines := []string{describeRelocations(relocations)}
+	for _, relocation := range relocations[:min(len(relocations), maxListedCount)] {
+		if relocation.Destination != "" {
+			lines = append(lines, fmt.Sprintf("  %s may belong at %s", explain.FormatName(relocation.Path), explain.FormatName(relocation.Destination)))
+		}
+	}
+	isRelocated := workcopy.MatchFiles(mapSlice(relocations, func(relocation workcopy.Relocation) string { return relocation.Path }))
+	if others := slices.DeleteFunc(slices.Clone(conflicts), isRelocated); len(others) > 0 {
+		lines = append(lines, "These text files have conflicts too, which you resolve in a text editor: "+explain.FormatList(others))
+	}
+	return refuse(CodeMergeConflict, append(lines,
+		"Finish the merge, then move each file that belongs in the new directory before you submit:  "+commitCommand)...)
+}

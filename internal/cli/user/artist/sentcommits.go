@@ -1,0 +1,60 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// landRecordedCommit is landCommit with a record that precedes the push, so that a
+// lost reply or a crash cannot hide from findDroppedSubmit that the commit has landed.
+func (s *Session) landRecordedCommit(ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions) (oid.ID, error) {
+	if err := s.store.AddSentCommit(branch.Name, request.Commit); err != nil {
+		return oid.Zero, err
+	}
+	revision, err := s.landCommit(ctx, branch, request, options)
+	if err == nil {
+		_ = s.store.DeleteEarlierSentCommits(branch.Name, request.Commit) // After a failure, the next submit also checks those.
+	}
+	return revision, err
+}
+
+// findDroppedSubmit returns the newest commit that this local branch has sent, that tip, the server's tip of branch, contains, and
+// that is an ancestor of neither HEAD nor commit, the one to submit. It returns zero if there is none, and fetches only otherwise.
+func (s *Session) findDroppedSubmit(ctx context.Context, branch api.Branch, isCutOff bool, commit oid.ID) (landed, tip oid.ID, _ error) {
+	sentCommits, err := s.store.ListSentCommits(branch.Name)
+	if err != nil || branch.Tip == "" {
+		return oid.Zero, oid.Zero, err
+	}
+	for _, sent := range slices.Backward(sentCommits) {
+		if isKept, err := s.isInLocalBranch(ctx, sent, commit); err != nil {
+			return oid.Zero, oid.Zero, err
+		} else if isKept {
+			continue
+		}
+		if tip.IsZero() {
+			if tip, err = s.fetchVisibleTip(ctx, branch, isCutOff); err != nil {
+				return oid.Zero, oid.Zero, err
+			}
+		}
+		if hasLanded, err := s.workingCopy.IsAncestor(ctx, sent, tip); hasLanded || err != nil {
+			return sent, tip, err
+		}
+	}
+	return oid.Zero, oid.Zero, nil
+}
+
+// isInLocalBranch reports whether sent is an ancestor of HEAD or of submitted, which is HEAD without its withheld carries.
+// It starts no process if s.base is sent, or the merge that landed it.
+func (s *Session) isInLocalBranch(ctx context.Context, sent, submitted oid.ID) (bool, error) {
+	if base, err := s.workingCopy.ReadCommit(s.base); err == nil && (sent == s.base || slices.Contains(base.Parents, sent)) {
+		return true, nil
+	}
+	if isAncestor, err := s.workingCopy.IsAncestor(ctx, sent, submitted); isAncestor || err != nil || submitted == s.workingCopy.Head {
+		return isAncestor, err
+	}
+	return s.workingCopy.IsAncestor(ctx, sent, s.workingCopy.Head)
+}
