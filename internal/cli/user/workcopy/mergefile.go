@@ -16,11 +16,6 @@ import (
 // MergeFile merges the change from the blob ancestor to theirs into ours, by line.
 // If that conflicts, it returns ours and false.
 func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File) (_ File, isMerged bool, _ error) {
-	return c.mergeLines(ctx, ancestor, ours, theirs)
-}
-
-// mergeLines is MergeFile with options for "git merge-file".
-func (c *Copy) mergeLines(ctx context.Context, ancestor oid.ID, ours, theirs File, options ...string) (_ File, isMerged bool, _ error) {
 	switch {
 	case theirs.ID == ancestor || theirs.ID == ours.ID:
 		return ours, true, nil
@@ -46,7 +41,7 @@ func (c *Copy) mergeLines(ctx context.Context, ancestor oid.ID, ours, theirs Fil
 		}
 	}
 	// The result replaces the first file. Git fails for a conflict and for binary content.
-	err = c.Git.Run(ctx, slices.Concat([]string{"merge-file", "--quiet"}, options, []string{"--"}, paths)...)
+	err = c.Git.Run(ctx, append([]string{"merge-file", "--quiet", "--"}, paths...)...)
 	if _, isGitError := errors.AsType[*gitcli.Error](err); isGitError {
 		return ours, false, ctx.Err()
 	}
@@ -62,7 +57,7 @@ func (c *Copy) mergeLines(ctx context.Context, ancestor oid.ID, ours, theirs Fil
 
 // MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.
 // A chain orders only contents, so the revision of a link can have an outdated bit.
-func (c *Copy) MergeMode(ctx context.Context, file File, base, ours, theirs oid.ID) (File, error) {
+func (c *Copy) MergeMode(_ context.Context, file File, base, ours, theirs oid.ID) (File, error) {
 	if !file.Mode.IsRegular() {
 		return file, nil
 	}
@@ -70,19 +65,8 @@ func (c *Copy) MergeMode(ctx context.Context, file File, base, ours, theirs oid.
 	if err != nil || slices.ContainsFunc(versions, func(version File) bool { return !version.Mode.IsRegular() }) {
 		return file, err
 	}
-	for index, otherSide := range []oid.ID{theirs, ours} {
-		changed := versions[index+1]
-		if changed.Mode == versions[0].Mode || changed.Mode == file.Mode {
-			continue
-		}
-		// After a carry or a squash, the other side may have had the bit and reverted it.
-		isReverted, err := c.hadVersion(ctx, base, otherSide, file.Path, func(version File) bool { return version == changed })
-		if err != nil {
-			return file, err
-		}
-		if !isReverted {
-			file.Mode = changed.Mode
-		}
+	if index := slices.IndexFunc(versions, func(version File) bool { return version.Mode != versions[0].Mode }); index >= 0 {
+		file.Mode = versions[index].Mode
 	}
 	return file, nil
 }
