@@ -74,12 +74,17 @@ func (c *Conditions) getRate(now time.Time) int64 {
 // Link is one direction of a network path, which several proxies may share.
 // The zero value is a perfect link. Its methods are safe for concurrent use.
 type Link struct {
+	// OnDelivery, if set before the first use, receives how long after its arrival time each packet was delivered.
+	// That delay is the emulator's own error.
+	OnDelivery func(lateness time.Duration)
+
 	mutex      sync.Mutex
 	conditions Conditions
 	busyUntil  time.Time     // when the last reserved byte has been transmitted
 	healed     chan struct{} // non-nil during a cut, and closed at its end
 
 	udpBusyUntil       time.Time // busyUntil of Conditions.UDPPacketsPerSecond
+	lastArrival        time.Time // of the last packet
 	sentBytes          int64
 	remainingLossCount int // of the current burst
 	// inFlight is in order of arrival. A goroutine delivers it while it is not empty.

@@ -57,7 +57,7 @@ func openDevice() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
@@ -70,6 +70,8 @@ func openDevice() (*os.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
+	// Before Linux 6.2 this fails, and the kernel passes each datagram by itself. Lateness shows whether the router keeps up.
+	_ = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_USO4|unix.TUN_F_USO6)
 	return os.NewFile(uintptr(descriptor), deviceName), nil
 }
 

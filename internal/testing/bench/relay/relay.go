@@ -10,8 +10,10 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/subprocess"
 	"causal.example/causal/internal/testing/netem"
 )
@@ -32,6 +34,8 @@ type service struct {
 	// router is nil if the links are proxies.
 	router  *netem.Router
 	closers []io.Closer
+	// readLateness and deliveryLateness are replaced by TakeLateness.
+	readLateness, deliveryLateness atomic.Pointer[latency.Histogram]
 }
 
 func (s *service) Close() (err error) {
@@ -47,13 +51,34 @@ func (s *service) Configure(options netem.Options, _ *struct{}) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.options = options
+	s.readLateness.Store(new(latency.Histogram))
+	s.deliveryLateness.Store(new(latency.Histogram))
 	if options.CongestionControl == "" {
 		return nil
 	}
-	if s.router, err = netem.StartRouter(); err == nil {
-		s.closers = append(s.closers, s.router)
+	if s.router, err = netem.StartRouter(); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.router)
+	probe, err := s.router.StartProbe(func(lateness time.Duration) { s.readLateness.Load().Add(lateness) })
+	if err == nil {
+		s.closers = append(s.closers, probe)
 	}
 	return err
+}
+
+// Lateness is the delay that the emulator adds beyond the links' conditions.
+type Lateness struct {
+	// Read is the time for which a probe waited behind other packets until the router read it. Proxies have none.
+	Read latency.Summary `json:"read,omitzero"`
+	// Delivery is how long after its arrival time a packet was delivered.
+	Delivery latency.Summary `json:"delivery,omitzero"`
+}
+
+func (s *service) TakeLateness(_ struct{}, lateness *Lateness) error {
+	lateness.Read = s.readLateness.Swap(new(latency.Histogram)).Summarize()
+	lateness.Delivery = s.deliveryLateness.Swap(new(latency.Histogram)).Summarize()
+	return nil
 }
 
 func (s *service) Listen(route Route, address *string) (err error) {
@@ -63,7 +88,7 @@ func (s *service) Listen(route Route, address *string) (err error) {
 	isNew := s.links[forward] == nil
 	for _, pair := range [][2]string{forward, backward} {
 		if s.links[pair] == nil {
-			s.links[pair] = &netem.Link{}
+			s.links[pair] = &netem.Link{OnDelivery: func(lateness time.Duration) { s.deliveryLateness.Load().Add(lateness) }}
 		}
 		s.links[pair].Update(func(conditions *netem.Conditions) {
 			*conditions = s.options.GetConditions()
@@ -112,7 +137,8 @@ type Relay struct{ *subprocess.Process }
 
 // Start starts a relay without links, after options.Prepare.
 func Start(options netem.Options) (*Relay, error) {
-	process, err := Service.Start()
+	// Each link sleeps in a system call, and keeps one of Go's processors meanwhile. Collections would delay packets.
+	process, err := Service.Start("GOMAXPROCS=16", "GOGC=1000")
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +159,12 @@ func (r *Relay) Listen(route Route) (address string, err error) {
 func (r *Relay) GetSentBytes() (sentBytes map[[2]string]int64, err error) {
 	err = r.Call("GetSentBytes", struct{}{}, &sentBytes)
 	return sentBytes, err
+}
+
+// TakeLateness returns the Lateness since the previous call.
+func (r *Relay) TakeLateness() (lateness Lateness, err error) {
+	err = r.Call("TakeLateness", struct{}{}, &lateness)
+	return lateness, err
 }
 
 // SetBandwidth limits each direction of every link. 0 restores the limit of the options.

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/record"
+	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/repogen"
 )
 
@@ -45,6 +46,18 @@ type Run struct {
 	*load.Result
 	Processes []machine.Usage `json:"processes,omitempty"`
 	Timelines []Timeline      `json:"timelines,omitempty"`
+	// LinkLateness is that of the measured period.
+	LinkLateness relay.Lateness `json:"link_lateness,omitzero"`
+}
+
+// maxLinkLateness, in milliseconds, is half of the 10 ms that the target allows a grant beyond its round trip.
+const maxLinkLateness = 5
+
+// RequirePunctualLinks makes the run void if the emulator's own delay would be a large part of a grant's tail.
+func (r *Run) RequirePunctualLinks() {
+	if p99 := r.LinkLateness.Read.P99 + r.LinkLateness.Delivery.P99; p99 > maxLinkLateness {
+		r.VoidReasons = append(r.VoidReasons, fmt.Sprintf("the link emulator was %.1f ms late at p99, and the limit is %d ms", p99, maxLinkLateness))
+	}
 }
 
 // Report is the result of one benchmark.
@@ -182,6 +195,8 @@ func (r Run) writeText(table io.Writer) {
 	writeRow("lock attempt at a replica", r.LockReplyWait)
 	writeRow("its wait in the driver", r.LockConnectionWait)
 	writeRow("driver lateness", r.DriverLateness)
+	writeRow("link emulator's read lateness", r.LinkLateness.Read)
+	writeRow("its delivery lateness", r.LinkLateness.Delivery)
 	fmt.Fprintf(table, "  the driver waited %.0f s for clients after the end\n", r.DrainSeconds)
 	fmt.Fprintf(table, "  worst office's grant p99 by second: %.0f\n", r.GrantP99BySecond)
 	for _, timeline := range r.Timelines {

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/report"
 	"causal.example/causal/internal/testing/bench/testbed"
 )
@@ -112,14 +113,42 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 		timelines = make([]report.Timeline, len(s.Offices))
 		workload = s.addProfiling(workload, timelines)
 	}
+	var lateness relay.Lateness
+	if s.Local != nil {
+		workload = s.addLatenessMeasurement(workload, &lateness)
+	}
 	slog.Info("running", "load", name)
 	run, err := report.MeasureRun(ctx, s.Driver, name, workload, s.ListProcesses())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	run.Leader, run.Timelines = s.Offices[leader].Name, timelines
+	run.Leader, run.Timelines, run.LinkLateness = s.Offices[leader].Name, timelines, lateness
+	// On shared cores or through proxies, a run checks answers and is no measurement of real links.
+	if lateness.Read.Count > 0 && s.Testbed.Setup.CoresPerReplica > 0 {
+		run.RequirePunctualLinks()
+	}
 	s.AddRun(run)
 	return run.Result, nil
+}
+
+// addLatenessMeasurement makes workload fill lateness for its measured period.
+func (s *session) addLatenessMeasurement(workload load.Workload, lateness *relay.Lateness) load.Workload {
+	during := workload.During
+	workload.During = func(ctx context.Context) error {
+		end := time.Now().Add(workload.Duration)
+		_, err := s.Local.Relay.TakeLateness()
+		if err == nil && during != nil {
+			err = during(ctx)
+		}
+		if err == nil {
+			err = load.Sleep(ctx, time.Until(end))
+		}
+		if err == nil {
+			*lateness, err = s.Local.Relay.TakeLateness()
+		}
+		return err
+	}
+	return workload
 }
 
 // pickByScale returns full, unless the repository is too small for it, as that of the scale small is.
