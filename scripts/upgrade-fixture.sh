@@ -94,15 +94,15 @@ move_files() (
   cp "$scratch/redirector" Box.umap
   echo "$1 crate" >Crate.umap
   git causal submit -m 'Move, leaving a redirector'
-  rm Door.umap
+  git rm Door.umap
   mv Door.umap.meta Hatch.umap.meta
   echo "$1 hatch" >Hatch.umap
   git causal submit -m 'Move, keeping the GUID'
-  rm Wall.umap
+  git rm Wall.umap
   mkdir Old
   echo "$1 wall" >Old/Wall.umap
   git causal submit -m 'Move, keeping the file name'
-  rm Rock.umap
+  git rm Rock.umap
   echo "$1 bush" >Bush.umap
   git causal submit -m 'Delete a file beside an unrelated new one'
   echo "$1 ObjectRedirector /Game/Beam" >Laser.umap
@@ -116,6 +116,52 @@ move_files() (
   git causal retract Well.umap --reason 'not approved'
   git switch main
 )
+
+# add_unity_assets writes assets with sidecars. Those below Unity/Locked have sidecars with locks of their own.
+add_unity_assets() {
+  local name guid=100
+  echo 'Unity/Locked/*.meta lockable' >>.gitattributes
+  mkdir -p Unity/Locked
+  for name in Both Setting Contested Carried Held Locked/{Alone,Split}; do
+    echo "$name.umap v0" >"Unity/$name.umap"
+    printf 'fileFormatVersion: 2\nguid: %032d\nscale: 1\n' $((guid++)) >"Unity/$name.umap.meta"
+  done
+}
+
+set_scale() { sed -i "s/^scale: .*/scale: $2/" "Unity/$1.umap.meta"; }
+
+# change_sidecars leaves unlanded sidecar edits: beside an edit of the asset, alone, and of one sidecar on two branches.
+change_sidecars() {
+  git switch --no-track --create sidecars origin/main
+  git causal lock Unity/{Both,Carried}.umap
+  echo 'Both.umap v1' >Unity/Both.umap
+  echo 'Carried.umap v1' >Unity/Carried.umap
+  set_scale Both 2
+  set_scale Carried 2
+  git causal submit -m 'Edit two assets and their sidecars'
+  set_scale Setting 2
+  set_scale Contested 2
+  git causal submit -m 'Edit only sidecars'
+  git switch --no-track --create other-sidecars origin/main
+  set_scale Contested 3
+  git causal submit -m 'Edit a sidecar that another branch has edited'
+  git switch main
+  git causal lock Unity/Held.umap
+  git lfs lock Unity/Locked/Alone.umap.meta Unity/Locked/Split.umap
+}
+
+# submit_behind_the_tip NAME has the server rebase a commit that adds NAME.txt. Local branch NAME keeps the original.
+submit_behind_the_tip() {
+  git switch --no-track --create "$1" origin/main~
+  echo "$1" >"$1.txt"
+  git add "$1.txt"
+  git commit -m "Add $1.txt"
+  git push origin HEAD:refs/for/main
+  git switch main
+  git pull --ff-only
+}
+
+has_sidecar_history() { [[ $commit != @(5ce105f|33e25ab|697aad8) ]]; }
 
 # The first part is flushed to the replicas' state, and is in the backup.
 start_cluster 0
@@ -132,6 +178,7 @@ for name in Harbor Docks Pier Gate Sign Fence Lamp Crane Tower Mast \
 done
 printf 'fileFormatVersion: 2\nguid: %032d\n' 1 >props/Content/Door.umap.meta
 printf 'fileFormatVersion: 2\nguid: %032d\n' 2 >lighting/Content/Door.umap.meta
+if has_sidecar_history; then add_unity_assets; fi
 git causal submit -m 'Add the first files'
 git causal scope patterns add 'hotfix/*'
 git causal scope create release
@@ -148,6 +195,12 @@ git switch --no-track --create rigging origin/main
 edit_file Mast.umap v1
 git switch main
 git causal lock Docks.umap
+if has_sidecar_history; then
+  change_sidecars
+  submit_behind_the_tip rebased-by-bob
+  git -C "$scratch/admin" switch main
+  HOME=$scratch/home git -C "$scratch/admin" lfs lock Unity/Locked/Split.umap.meta
+fi
 causald backup "$fixture/backup" --dev "$fixture/cluster"
 record_answers "$fixture/backup-answers.json"
 first_url=$(read_manifest '.replicas[0].url')
@@ -162,8 +215,10 @@ export HOME=$scratch/home/alice
 mkdir "$HOME"
 create_clone alice 0 "$fixture/clone"
 cd "$fixture/clone"
+if has_sidecar_history; then submit_behind_the_tip rebased-by-alice; fi
 # The first release has no private carries: its sync pushes to the shared branch.
 [[ $commit == 5ce105f ]] || git causal lock --sync Mast.umap
+if has_sidecar_history; then git causal lock --sync Unity/Carried.umap; fi
 git causal lock Harbor.umap Pier.umap
 echo 'Harbor.umap v2' >Harbor.umap
 git causal locks
@@ -175,6 +230,7 @@ record_answers "$fixture/answers.json"
 # Replica c, without a majority, takes a provisional push.
 export HOME=$scratch/home/bob
 cd "$scratch/bob"
+git pull --ff-only
 kill -KILL "$(read_manifest '.replicas[0].pid')" "$(read_manifest '.replicas[1].pid')"
 wait_until has_no_quorum 2
 echo 'provisional line' >>notes.txt

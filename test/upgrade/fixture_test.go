@@ -25,12 +25,18 @@ type release struct {
 	retractsWholeMoves bool
 	// carriedPaths are the files of the pending private carry in the archived clone.
 	carriedPaths []string
+	// sidecarLocks are the paths of the locks on assets with sidecars, apart from carriedPaths.
+	sidecarLocks []string
 }
 
 var releases = []release{
 	{commit: "5ce105f"},
 	{commit: "33e25ab", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
 	{commit: "697aad8", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
+	{
+		commit: "eb6fd39c", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap", "Unity/Carried.umap"},
+		sidecarLocks: []string{"Unity/Held.umap", "Unity/Locked/Alone.umap.meta", "Unity/Locked/Split.umap", "Unity/Locked/Split.umap.meta"},
+	},
 }
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

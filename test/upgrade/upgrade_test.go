@@ -1,6 +1,8 @@
 package upgrade_test
 
 import (
+	"path"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,7 +127,7 @@ func testClone(t *testing.T, f *fixture) {
 		for _, lock := range locks {
 			paths = append(paths, lock.Path)
 		}
-		require.ElementsMatch(t, append(expected, f.release.carriedPaths...), paths)
+		require.ElementsMatch(t, slices.Concat(expected, f.release.carriedPaths, f.release.sidecarLocks), paths)
 	}
 
 	for _, replica := range f.cluster.Replicas {
@@ -143,11 +145,12 @@ func testClone(t *testing.T, f *fixture) {
 	require.Equal(t, "Harbor.umap v2\n", carol.ReadFile("Harbor.umap"))
 
 	// The carry is still private, and is dropped with its lock.
-	for _, path := range f.release.carriedPaths {
-		require.Equal(t, path+" v0\n", carol.ReadFile(path))
-		require.Equal(t, path+" v1\n", alice.ReadFile(path))
-		alice.RunGit("causal", "unlock", path)
-		require.Equal(t, path+" v0\n", alice.ReadFile(path))
+	for _, carriedPath := range f.release.carriedPaths {
+		name := path.Base(carriedPath)
+		require.Equal(t, name+" v0\n", carol.ReadFile(carriedPath))
+		require.Equal(t, name+" v1\n", alice.ReadFile(carriedPath))
+		alice.RunGit("causal", "unlock", carriedPath)
+		require.Equal(t, name+" v0\n", alice.ReadFile(carriedPath))
 	}
 
 	// The credential helper and the merge driver run with the release's command lines.
