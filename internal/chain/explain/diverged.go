@@ -10,7 +10,7 @@ import (
 // Suffixes of the values of api.DivergedRef.Cause that need their own advice.
 const (
 	unauthorizedCauseSuffix = "pushed provisionally without valid access."
-	supersededCauseSuffix   = "It is the newer one, so a merge brings back what your amend removed."
+	bothSidesCauseSuffix    = "One may be an amend of the other."
 )
 
 // DescribeDiverged tells its author how to land a provisional push that could not
@@ -37,8 +37,9 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	case diverged.IsBranchAbsent:
 		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && git push %[8]s%[4]s %.12[6]s:refs/heads/%[5]s\n" +
 			"If that is refused, follow the refusal. Once the branch has the commits, dismiss this:  git push %[4]s :%[3]s"
-	case strings.HasSuffix(diverged.Cause, supersededCauseSuffix):
-		advice = "If the amend replaces this whole push, discard it:  git push %[4]s :%[3]s\nOtherwise keep both versions. " + advice
+	case strings.HasSuffix(diverged.Cause, bothSidesCauseSuffix):
+		advice = "If the branch has the newer version of this whole push, discard it:  git push %[4]s :%[3]s\n" +
+			"Otherwise keep both versions, and afterwards undo what an amend removed. " + advice
 	}
 	scopeOption := ""
 	if diverged.Scope != "" {

@@ -58,16 +58,6 @@ func newAmendRefusal(path, branch string, advice ...string) *api.Refusal {
 		[]string{"Or keep the changes of both versions, then submit again:  " + FormatUpdateCommand(branch, true)})...)
 }
 
-// RefuseAmendedReplay is the cause of a provisional push that diverges, because its commit pushedRevision and landedRevision
-// are versions of one commit. isPushedNewer reports that pushedRevision is the amend.
-func RefuseAmendedReplay(pushedRevision, landedRevision string, isPushedNewer bool) error {
-	advice := supersededCauseSuffix
-	if isPushedNewer {
-		advice = "It is the older one, so after a merge, undo what your amend removed in a new commit."
-	}
-	return api.Refusef(api.CodeRefMoved, "The branch has %.12s, another version of commit %.12s. %s", landedRevision, pushedRevision, advice)
-}
-
 // FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
 // "git commit" would add the user's staged changes to it.
 func FormatFollowUpCommand(revision string) string {
@@ -99,21 +89,4 @@ func RefuseUnauthorizedCommit(diverged api.DivergedRef, revision, branch, baseRe
 	return api.Refusef(api.CodeForbidden, "This push includes commit %.12s, which %s "+unauthorizedCauseSuffix+"\n"+
 		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s%s",
 		revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
-}
-
-// RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
-// isConflict reports that the other side built on that change, and isPushed that a branch has the original commit.
-func RefuseLostRevert(path, branch, mergeRevision string, isConflict, isPushed bool) *api.Refusal {
-	advice := "Correct the merge, then push again:  git causal merge"
-	if isPushed {
-		advice = "To undo that change, edit or delete the file, commit, and push again."
-	}
-	if isConflict {
-		advice = "The other side edited that change further or moved its file. To undo it all the same, edit or delete the file, commit, and push again."
-	}
-	return newFileRefusal(api.CodeConflict, path, branch, nil,
-		fmt.Sprintf("Merge %.12s brings back a change to %s that was undone, because Git did not know that your earlier submit had landed.",
-			mergeRevision, FormatName(path)),
-		advice,
-		"Or bring the change back on purpose:  "+OverwriteCommand)
 }

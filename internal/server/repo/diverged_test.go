@@ -32,35 +32,6 @@ func listAdvisedCommands(diverged api.DivergedRef) (commands []string) {
 	return commands
 }
 
-func TestMergeOfADivergedSubmitCannotDropItsRevert(t *testing.T) {
-	t.Parallel()
-	cluster := startPartitionableCluster(t)
-	repository, _ := seedRepository(cluster)
-	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
-	cutOffReplicaC(cluster)
-	alice.CommitFile(script, "alice\n")
-	alice.RunGit("push")
-	carol.CommitFile("carol.txt", "carol\n")
-	pushProvisionally(t, carol, "main")
-	reverted := bob.CommitFile("debug.txt", "debug\n")
-	bob.CommitFile(script, "bob\n")
-	pushProvisionally(t, bob, "HEAD:refs/for/main")
-	healAndReplay(cluster, bob)
-	commands := listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])
-	bob.RunGit("revert", "--no-edit", reverted)
-	bob.RunExpectingFailure("CONFLICT", "sh", "-c", commands[0])
-	bob.CommitFile(script, "alice and bob\n")
-
-	bob.RunExpectingFailure("brings back a change to debug.txt", "sh", "-c", commands[1])
-
-	bob.RunGit("rm", "debug.txt")
-	bob.RunGit("commit", "--message", "Remove debug.txt again")
-	bob.Run("sh", "-c", commands[1])
-	alice.RunGit("pull")
-	require.NoFileExists(t, alice.GetPath("debug.txt"))
-	requireContent(t, alice, script, "alice and bob\n")
-}
-
 func TestAdviceForARewrittenBranchPublishesOnlyTheDivergedCommits(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
@@ -161,36 +132,6 @@ func TestAdviceForADeletedBranchKeepsTheCommitsOnANewBranch(t *testing.T) {
 	require.Equal(t, commit+"\trefs/heads/topic-"+commit[:7], alice.RunGit("ls-remote", "origin", "topic*", "refs/diverged/*"))
 }
 
-func TestReplayOfAMergeThatDropsARevertDivergesUnlessItWasPushedWithOverwrite(t *testing.T) {
-	t.Parallel()
-	cluster := startPartitionableCluster(t)
-	repository, _ := seedRepository(cluster)
-	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
-	alice.RunGit("push", "origin", "main:refs/heads/deliberate")
-	cloneOfC := repository.Clone("carol", "c")
-	cutOffReplicaC(cluster)
-	alice.CommitFile("alice.txt", "alice\n")
-	alice.RunGit("push")
-	bob.CommitFile("debug.txt", "debug\n")
-	bob.RunGit("push", "origin", "HEAD:refs/for/main")
-	bob.RunGit("revert", "--no-edit", "HEAD")
-	bob.RunGit("pull", "--no-rebase", "--no-edit")
-	// With the default message, the cut-off replica would already refuse the merge.
-	bob.RunGit("commit", "--amend", "--message", "Update")
-	merge, committedTip := bob.GetRevision("HEAD"), bob.GetRevision("origin/main")
-	bob.RunGit("remote", "set-url", "origin", repository.GetURL("c"))
-	pushProvisionally(t, bob, "main")
-	pushProvisionally(t, bob, "--push-option=overwrite", "HEAD:deliberate")
-
-	healAndReplay(cluster, cloneOfC)
-
-	testcluster.WaitUntil(t, "the push with overwrite has landed", func() bool {
-		return strings.HasPrefix(alice.RunGit("ls-remote", "origin", "deliberate"), merge)
-	})
-	require.Equal(t, committedTip+"\trefs/heads/main", alice.RunGit("ls-remote", "origin", "main"))
-	require.Contains(t, waitForBobsDivergedRefs(t, repository, 1)[0].Cause, "brings back a change to debug.txt")
-}
-
 func TestFetchCountsAsContactWhileAReplayKeepsFailing(t *testing.T) {
 	t.Parallel()
 	// The line merge of the provisional push fails, because this directory does not exist.
@@ -282,49 +223,18 @@ func TestPushMayMergeALocalCherryPickOfARevertedCommit(t *testing.T) {
 	requireContent(t, repository.Clone("alice", "a"), "feature.txt", "feature\n")
 }
 
-func TestReplayDivergesIfItsMergeWithAnUnrecordedCopyDropsARevert(t *testing.T) {
+func TestReplayLandsAMergeOfALocalCherryPickAsItsUserMadeIt(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
 	bob := repository.Clone("bob", "c")
 	cutOffReplicaC(cluster)
-	// A replay cannot distinguish this cherry-pick from a copy that only another replica's journal records.
 	mergeCopyOfRevertedCommit(bob)
 	pushProvisionally(t, bob, "main")
 
-	healAndReplay(cluster, bob)
-
-	diverged := waitForBobsDivergedRefs(t, repository, 1)[0]
-	require.Contains(t, diverged.Cause, "brings back a change to feature.txt")
-	for _, command := range listAdvisedCommands(diverged) {
-		bob.Run("sh", "-c", command)
-	}
-	requireContent(t, repository.Clone("alice", "c"), "feature.txt", "feature\n")
-}
-
-func TestPushIsRefusedIfItsPullOfAnUnreplayedCopyDropsARevert(t *testing.T) {
-	t.Parallel()
-	cluster := startPartitionableCluster(t)
-	repository, _ := seedRepository(cluster)
-	bob, carol := repository.Clone("bob", "c"), repository.Clone("carol", "c")
-	cutOffReplicaC(cluster)
-	carol.CommitFile("carol.txt", "carol\n")
-	pushProvisionally(t, carol, "main")
-	bob.CommitFile("debug.txt", "debug\n")
-	pushProvisionally(t, bob, "HEAD:refs/for/main")
-	bob.RunGit("revert", "--no-edit", "HEAD")
-	bob.RunGit("pull", "--no-rebase", "--no-edit")
-
-	// Only the journal of replica c has a record of the copy.
-	bob.RunExpectingFailure("brings back a change to debug.txt", "git", "push", repository.GetURL("a"), "main")
-
-	bob.RunGit("rm", "debug.txt")
-	bob.RunGit("commit", "--message", "Revert again")
-	bob.RunGit("push", repository.GetURL("a"), "main")
 	healAndWaitForEmptyJournal(t, cluster)
-	alice := repository.Clone("alice", "c")
-	require.NoFileExists(t, alice.GetPath("debug.txt"))
-	requireContent(t, alice, "carol.txt", "carol\n")
+
+	requireMainAt(t, bob, bob.GetRevision("HEAD"))
 }
 
 func TestNoticeOfADivergedPushCreatesItsAbsentBranch(t *testing.T) {

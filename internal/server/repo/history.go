@@ -31,10 +31,6 @@ type history struct {
 	changedFileCount int64
 	// prepared is nil unless a push was prepared.
 	prepared *preparedObjects
-	// journaledCopies has, for a provisional push, the copies that earlier ones made of each submitted commit.
-	journaledCopies map[oid.ID][]oid.ID
-	// unrecordedCopies is the result of findUnrecordedCopies, during the check for lost reverts only.
-	unrecordedCopies map[oid.ID][]oid.ID
 }
 
 func (h *history) ensureObjects(ids ...oid.ID) error {

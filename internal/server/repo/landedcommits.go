@@ -20,10 +20,9 @@ type commitPartition struct {
 // listCopies returns the commits whose presence shows that commit has landed as a copy. Those
 // that the state has for refName alone come last, because they can be descendants of the copy.
 func (h *history) listCopies(refName string, commit oid.ID) []oid.ID {
-	recorded, _ := h.keys.CommitCopies(commit).Get(h.reader)
-	copies := slices.Concat(recorded, h.journaledCopies[commit], h.unrecordedCopies[commit])
+	copies, _ := h.keys.CommitCopies(commit).Get(h.reader)
 	if revision, exists := h.keys.SubmittedCommit(refName, commit).Get(h.reader); exists {
-		copies = append(copies, revision)
+		copies = append(slices.Clip(copies), revision)
 	}
 	return copies
 }

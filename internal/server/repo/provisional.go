@@ -46,7 +46,7 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
-		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope, IsOverwrite: attempt.options.overwrite,
+		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope,
 	}}
 	if attempt.options.parentScope == "" {
 		push.ScopeSequence = attempt.startSequence
@@ -180,8 +180,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	if push.plan.ChangesUnmergeable || len(push.plan.NewScopes) > 0 {
 		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
 	}
-	objects.journaledCopies = collectJournaledCopies(s.listOrderedEntries(s.request.Repository))
-	if err := attempt.refuseLostReverts(objects, push.plan); err != nil {
+	if err := attempt.refuseCopiedOriginals(objects, push.plan.NewCommits); err != nil {
 		return err
 	}
 	added, err := objects.listNewObjects(rules, listNewTips(attempt.commands))
@@ -205,8 +204,7 @@ func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.U
 		branch, _ := h.keys.Branch(command.Ref).Get(h.view)
 		// A push in doubt may have committed and been discarded since it began. The replay must see that as a later change.
 		updates[index] = pushjournal.Update{
-			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, SubmittedCommits: attempt.submittedCommits,
-			Authorships: attempt.authorships, SubmittedParents: attempt.submittedParents, BranchScope: branch.Scope,
+			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, IsSubmit: attempt.isSubmit, BranchScope: branch.Scope,
 			BranchEpoch:     min(h.keys.Branch(command.Ref).GetVersion(h.view), attempt.startSequence),
 			DeletionVersion: min(h.keys.BranchDeletion(command.Ref).GetVersion(h.view), attempt.startSequence),
 		}

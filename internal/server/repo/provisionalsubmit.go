@@ -48,13 +48,11 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 // rebuildProvisionally sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
 func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
 	entries := s.listOrderedEntries(next.request.Repository)
-	next.journaledAuthorships = collectJournaledAuthorships(next.request.getKeys(), entries)
 	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
 		rules, objects, err := current.openRules(next.incoming)
 		if err != nil {
 			return err
 		}
-		objects.journaledCopies = collectJournaledCopies(entries)
 		committedTip, visibleTip, err := objects.findOfficeTips(next.refName, collectTips(entries)[next.refName])
 		if err != nil || visibleTip.IsZero() {
 			return cmp.Or(err, cause)
@@ -67,52 +65,40 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 			return err
 		}
 		if visibleTip != committedTip {
-			if err := next.checkOmittedCommits(objects, entries, committedTip); err != nil {
+			if err := next.checkOmittedCommits(objects, entries, committedTip, visibleTip); err != nil {
 				return err
 			}
 		}
 		attempt = next.newAttempt(next.incoming)
-		attempt.startSequence, attempt.submittedCommits = current.view.GetSequence(), next.rebuilt.unlanded
-		attempt.authorships, attempt.submittedParents, err = next.listRebasedAuthorships()
-		return err
+		attempt.startSequence, attempt.isSubmit = current.view.GetSequence(), true
+		return nil
 	})
 	return attempt, err
 }
 
-// checkOmittedCommits refuses the submit if u.rebuilt omits one of its commits because another user's
-// entry has it. If that entry diverged, nothing would land the commit or tell the submitter.
-func (u *submit) checkOmittedCommits(objects *history, entries []*pushjournal.Entry, committedTip oid.ID) error {
+// checkOmittedCommits refuses the submit if visibleTip has one of its commits only through another
+// user's entry. If that entry diverged, nothing would land the commit or tell the submitter.
+func (u *submit) checkOmittedCommits(objects *history, entries []*pushjournal.Entry, committedTip, visibleTip oid.ID) error {
 	commits, err := u.listUnpulledCommits(objects, entries, committedTip)
 	if err != nil {
 		return err
-	}
-	isJournaled := map[oid.ID]bool{}
-	for _, commit := range u.rebuilt.unlanded {
-		isJournaled[commit] = true
 	}
 	var ownUpdates []pushjournal.Update
 	for entry, update := range iterateUpdates(entries, u.refName) {
 		if entry.User == u.request.Caller.Name {
 			ownUpdates = append(ownUpdates, update)
-			for _, commit := range update.SubmittedCommits {
-				isJournaled[commit] = true
-			}
 		}
-	}
-	if !committedTip.IsZero() {
-		// What has landed on committedTip depends on no entry.
-		ownUpdates = append(ownUpdates, pushjournal.Update{NewTip: committedTip})
 	}
 	for _, commit := range commits {
-		if isJournaled[commit] {
-			continue
-		}
-		isAdded, err := objects.isAddedByUpdates(u.refName, commit, ownUpdates)
+		isOmitted, err := objects.IsAncestor(commit, visibleTip)
 		if err != nil {
 			return err
 		}
-		if !isAdded {
-			return explain.RefuseUnconfirmedCommit(commit.String(), state.GetBranchName(u.refName))
+		if !isOmitted {
+			continue
+		}
+		if isAdded, err := objects.isAddedByUpdates(commit, ownUpdates); !isAdded {
+			return cmp.Or(err, explain.RefuseUnconfirmedCommit(commit.String(), state.GetBranchName(u.refName)))
 		}
 	}
 	return nil
@@ -146,13 +132,13 @@ func (u *submit) listUnpulledCommits(objects *history, entries []*pushjournal.En
 	})
 }
 
-// isAddedByUpdates reports whether commit has landed on the NewTip of one of updates, and not on its OldTip.
-func (h *history) isAddedByUpdates(refName string, commit oid.ID, updates []pushjournal.Update) (bool, error) {
+// isAddedByUpdates reports whether commit is an ancestor of the NewTip of one of updates, and not of its OldTip.
+func (h *history) isAddedByUpdates(commit oid.ID, updates []pushjournal.Update) (bool, error) {
 	for _, update := range slices.Backward(updates) {
-		isAdded, err := h.hasLanded(refName, commit, update.NewTip)
+		isAdded, err := h.IsAncestor(commit, update.NewTip)
 		if isAdded && !update.OldTip.IsZero() {
 			var isInOldTip bool
-			isInOldTip, err = h.hasLanded(refName, commit, update.OldTip)
+			isInOldTip, err = h.IsAncestor(commit, update.OldTip)
 			isAdded = !isInOldTip
 		}
 		if isAdded || err != nil {
@@ -174,30 +160,4 @@ func (u *submit) findCommittedRevision(objects *history, committedTip oid.ID) (o
 		return oid.Zero, err
 	}
 	return objects.findLandedRevision(u.refName, u.tip, committedTip)
-}
-
-// collectJournaledCopies maps each commit that entries have submitted to the tips that it became.
-func collectJournaledCopies(entries []*pushjournal.Entry) map[oid.ID][]oid.ID {
-	copies := map[oid.ID][]oid.ID{}
-	for _, entry := range entries {
-		for _, update := range entry.Updates {
-			for _, commit := range update.SubmittedCommits {
-				copies[commit] = append(copies[commit], update.NewTip)
-			}
-		}
-	}
-	return copies
-}
-
-// collectJournaledAuthorships returns the originals of the commits that entries have rebased.
-func collectJournaledAuthorships(keys state.RepositoryKeys, entries []*pushjournal.Entry) authorshipIndex {
-	originals := authorshipIndex{}
-	for _, entry := range entries {
-		for _, update := range entry.Updates {
-			for index, authorship := range update.Authorships {
-				originals[keys.CopiedAuthorship(string(authorship))] = update.SubmittedCommits[index]
-			}
-		}
-	}
-	return originals
 }

@@ -29,11 +29,8 @@ type pushAttempt struct {
 	incoming *gitstore.Incoming
 	// isServerMade marks a replay, which is no contact with its author's working copy.
 	isServerMade bool
-	// hasUncheckedMerges marks a replay whose merges were checked for lost reverts only against a cut-off replica's state.
-	hasUncheckedMerges bool
-	// submittedCommits, submittedParents and authorships are set for a provisional submit. See pushjournal.Update.
-	submittedCommits, submittedParents []oid.ID
-	authorships                        [][]byte
+	// isSubmit is set for a provisional submit.
+	isSubmit bool
 	// journaledScopes is set for a replay. It has pushjournal.Update.NewBranchScope by ref name.
 	journaledScopes map[string]string
 	// hasInferredScopes reports that the client did not name journaledScopes.
@@ -84,7 +81,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if err := p.refuseUnauthorizedCommits(objects, rules); err != nil {
 		return err
 	}
-	if err := p.refuseLostReverts(objects, p.plan); err != nil {
+	if err := p.refuseCopiedOriginals(objects, p.plan.NewCommits); err != nil {
 		return err
 	}
 	if p.options.isDryRun {
@@ -99,6 +96,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	s.writePlan(p.plan)
+	s.recordPushers(p.plan.NewCommits, p.options)
 	if p.plan.ChangesAttributes {
 		s.keys.AttributesEpoch().Put(s.txn, state.Marker{})
 		if err := objects.writeAttributeFiles(p.plan); err != nil {

@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -120,13 +118,13 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 	}) {
 		return nil, errTokenSuspended
 	}
-	_, objects, err := s.openRules(workspace)
+	rules, objects, err := s.openRules(workspace)
 	if err != nil {
 		return nil, err
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
 	attempt.journaledScopes, attempt.hasInferredScopes = map[string]string{}, entry.ScopeSequence != 0
-	attempt.hasUncheckedMerges = !entry.IsOverwrite
+	var automaticMerges []oid.ID
 	for index, update := range entry.Updates {
 		if !s.isDefaultScopeOutdated(entry, update) {
 			attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
@@ -136,13 +134,15 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		if hasNamedScope(entry) && update.OldTip.IsZero() && !ref.Tip.IsZero() && objects.isInAnotherScope(update) {
 			return nil, refuseRewrittenBranch(update)
 		}
-		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
-		if err == nil {
-			err = objects.recordReplayedSubmit(update, ref.Tip, newTip)
+		if err := objects.recordJournaledCopies(update); err != nil {
+			return nil, err
 		}
+		replay := newUpdateReplay(objects, rules, update, ref.Tip, workspace)
+		newTip, isCopy, err := replay.buildTip()
 		if err != nil {
 			return nil, err
 		}
+		automaticMerges = append(automaticMerges, replay.automaticMerges...)
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
 		if isCopy {
 			if err := objects.recordRevision(string(update.Ref), update.NewTip, ref.Tip, newTip); err != nil {
@@ -156,6 +156,9 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 	}
 	if err := attempt.evaluate(s); err != nil {
 		return attempt, err
+	}
+	for _, merge := range automaticMerges {
+		s.keys.CommitPusher(merge).Put(s.txn, automaticMergePusher)
 	}
 	s.recordScopeOverrides(entry, attempt.plan)
 	return attempt, nil
@@ -231,151 +234,11 @@ func refuseRewrittenBranch(update pushjournal.Update) error {
 	return api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(string(update.Ref)))
 }
 
-// buildReplayedTip returns the tip that has the changes of both the branch's tip
-// and update. isCopy reports that it has those of update as other commits.
-func (h *history) buildReplayedTip(
-	update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming,
-) (newTip oid.ID, isCopy bool, err error) {
-	// The tips of an empty update are those of an earlier push, which may have diverged.
-	if update.NewTip == update.OldTip {
-		return tip, false, nil
-	}
-	isRewritten := h.isRewritten(update)
-	// A rewritten branch at the old tip may have been reset to discard this very push, if that was in doubt.
-	if tip == update.OldTip && !isRewritten {
-		return update.NewTip, false, nil
-	}
-	rewritten := refuseRewrittenBranch(update)
-	if tip.IsZero() {
-		return oid.Zero, false, rewritten
-	}
-	if isLanded, err := h.IsAncestor(update.NewTip, tip); isLanded || err != nil {
-		return tip, false, err
-	}
-	commits, err := h.listExclusiveCommits(h.git, update.NewTip, cmp.Or(update.OldTip, tip))
-	if err != nil {
-		return oid.Zero, false, err
-	}
-	if err := h.recordRepeatedSubmit(update, commits, tip); err != nil {
-		return oid.Zero, false, err
-	}
-	partition, err := h.partitionCommits(string(update.Ref), commits, tip)
-	if err != nil || len(partition.unlanded) == 0 {
-		return tip, true, err
-	}
-	if update.OldTip.IsZero() || isRewritten {
-		return oid.Zero, false, rewritten
-	}
-	replay := updateReplay{
-		history: h, commitPartition: partition, update: update, tip: tip,
-		hasPulledCommits: len(partition.unlanded)+len(partition.copied) < len(commits),
-		merger: treemerge.Merger{
-			Workspace: workspace, Source: workspace.Reader, MergesText: true, AttributeCommits: []oid.ID{tip, update.NewTip},
-		},
-	}
-	if err := replay.refuseAmendedCommits(commits); err != nil {
-		return oid.Zero, false, err
-	}
-	newTip, isCopy, err = replay.applyCommits()
-	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
-	_, isDirectoryMove := errors.AsType[*treemerge.DirectoryMoveError](err)
-	if isOverlap || isDirectoryMove || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
-		err = api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
-	}
-	return newTip, isCopy, err
-}
-
-// updateReplay applies an update that has unlanded commits to a branch that has moved to tip.
-type updateReplay struct {
-	*history
-	commitPartition
-	update pushjournal.Update
-	tip    oid.ID
-	// hasPulledCommits reports that update also adds ancestors of tip to its OldTip.
-	hasPulledCommits bool
-	merger           treemerge.Merger
-}
-
-// applyCommits has the results of buildReplayedTip.
-func (r updateReplay) applyCommits() (newTip oid.ID, isCopy bool, err error) {
-	hasOldTip, oldTipError := r.IsAncestor(r.update.OldTip, r.tip)
-	isFastForward, newTipError := r.IsAncestor(r.tip, r.update.NewTip)
-	isLinear, linearError := isLinearHistory(r.git, r.unlanded)
-	duplicates, copiesError := r.omitSharedCopies(string(r.update.Ref), r.copied, r.tip, r.update.NewTip)
-	switch err = cmp.Or(oldTipError, newTipError, linearError, copiesError); {
-	case err != nil:
-		return oid.Zero, false, err
-	case hasOldTip && isFastForward:
-		return r.update.NewTip, false, nil
-	case hasOldTip && len(duplicates) == 0:
-		newTip, err = r.mergeCommits(isLinear && len(r.copied) == 0)
-		if err == nil {
-			err = r.checkLaterPushes(newTip, isLinear)
-		}
-		return newTip, false, err
-	}
-	if err := r.checkIndependence(r.update, r.unlanded, r.tip); err != nil {
-		return oid.Zero, false, err
-	}
-	if isLinear {
-		newTip, err = r.copyCommits()
-	} else {
-		newTip, err = r.squashCommits()
-	}
-	if err == nil {
-		err = r.checkLaterPushes(newTip, isLinear)
-	}
-	return newTip, true, err
-}
-
-// checkLaterPushes refuses newTip if the replay of a later push would undo a change that both update and tip make.
-// That replay could no longer tell that the change is also another office's.
-// It also refuses a newTip that has a new file in a directory that either side has moved.
-func (r updateReplay) checkLaterPushes(newTip oid.ID, isLinear bool) error {
-	base := r.update.OldTip
-	if isLinear {
-		parents, err := r.git.GetParents(r.unlanded[0])
-		if err != nil {
-			return err
-		}
-		base = parents[0]
-	}
-	listLaterTips := sync.OnceValue(func() (tips []oid.ID) {
-		isLater := false
-		for _, update := range iterateUpdates(r.listOrderedEntries(r.request.Repository), string(r.update.Ref)) {
-			if isLater {
-				tips = append(tips, update.NewTip)
-			}
-			isLater = isLater || update.NewTip == r.update.NewTip
-		}
-		// A damaged entry has no commits to replay.
-		return slices.DeleteFunc(tips, func(tip oid.ID) bool { return !r.git.HasObject(tip) })
-	})
-	merge := treemerge.CompletedMerge{Base: base, Tip: r.tip, Other: r.update.NewTip, Result: newTip}
-	if err := r.merger.CheckDirectoryMoves(r.ctx, merge, 1); err != nil {
-		return err
-	}
-	return r.merger.CheckLaterChanges(r.ctx, merge, listLaterTips)
-}
-
-// mergeCommits returns a merge of update into tip. isSeries reports that the unlanded commits are linear and end at update.NewTip.
-func (r updateReplay) mergeCommits(isSeries bool) (oid.ID, error) {
-	message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", state.GetBranchName(string(r.update.Ref)), r.getStatus().Name)
-	if isSeries {
-		return r.merger.MergeSeries(r.ctx, r.tip, r.unlanded, message)
-	}
-	changeCounts, err := treemerge.CountChanges(r.ctx, r.git, r.unlanded)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return r.merger.Merge(r.ctx, r.tip, treemerge.Side{Tip: r.update.NewTip, ChangeCounts: changeCounts}, message)
-}
-
 // keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
 func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) (*pushAttempt, error) {
 	attempt := &pushAttempt{options: pushOptions{allowsMissingLFS: true}, incoming: workspace, isServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
-	_, objects, err := s.openRules(workspace)
+	rules, objects, err := s.openRules(workspace)
 	if err != nil {
 		return nil, err
 	}
@@ -394,15 +257,32 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 		if _, exists := s.keys.Ref(string(update.Ref)).Get(s.txn); exists && !update.OldTip.IsZero() && update.NewBranchScope == "" {
 			diverged.BaseRevision = update.OldTip.String()
 		}
-		if err := objects.recordDivergedSubmit(update); err != nil {
+		commits, err := objects.listUnacceptedCommits(rules, update)
+		if err := cmp.Or(err, objects.recordJournaledCopies(update)); err != nil {
 			return nil, err
 		}
+		s.recordPushers(commits, attempt.options)
 		s.keys.DivergedRef(entry.User, name).Put(s.txn, diverged)
 		if _, err := checkRole(s.txn, s.request, state.RoleWrite); err != nil {
-			if err := s.recordUnauthorizedCommits(update, diverged, workspace); err != nil {
+			if err := objects.recordUnauthorizedCommits(update, commits, diverged); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return attempt, attempt.evaluate(s)
+}
+
+// listUnacceptedCommits returns the commits that update adds to its OldTip, and that no branch has accepted.
+func (h *history) listUnacceptedCommits(rules chain.Rules, update pushjournal.Update) ([]oid.ID, error) {
+	if err := h.ensureObjects(update.NewTip); err != nil {
+		return nil, err
+	}
+	return h.git.ListCommits(h.ctx, []oid.ID{update.NewTip}, func(commit oid.ID) (bool, error) {
+		if !update.OldTip.IsZero() {
+			if isEarlier, err := h.IsAncestor(commit, update.OldTip); isEarlier || err != nil {
+				return true, err
+			}
+		}
+		return rules.IsAccepted(commit)
+	})
 }

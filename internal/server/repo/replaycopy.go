@@ -2,10 +2,10 @@ package repo
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
@@ -26,65 +26,13 @@ func (h *history) recordRevision(refName string, commit, tip, newTip oid.ID) (er
 	return err
 }
 
-// recordRepeatedSubmit handles a provisional submit whose commits have also landed on tip through another
-// replica. It records those as the copies of commits, which update adds, so that the replay omits them.
-func (h *history) recordRepeatedSubmit(update pushjournal.Update, commits []oid.ID, tip oid.ID) error {
-	// A rebase or fast-forward has one commit for each submitted one. A merge has the submitted commits themselves.
-	if len(commits) != len(update.SubmittedCommits) {
-		partition, err := h.partitionCommits(string(update.Ref), update.SubmittedCommits, tip)
-		if err == nil && len(update.SubmittedCommits) > 0 && len(partition.unlanded) == 0 {
-			h.recordCopy(update.NewTip, tip)
-		}
-		return err
-	}
-	for index, submitted := range update.SubmittedCommits {
-		landed, err := h.findLandedCommit(string(update.Ref), submitted, tip)
-		if err != nil {
-			return err
-		}
-		if !landed.IsZero() {
-			h.recordCopy(commits[index], landed)
-		}
-	}
-	return nil
-}
-
-// recordReplayedSubmit makes a later repetition of a provisional submit add nothing. All of update has landed on newTip.
-func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oid.ID) error {
-	if len(update.SubmittedCommits) == 0 {
-		return nil
-	}
-	for index, authorship := range update.Authorships {
-		h.keys.CopiedAuthorship(string(authorship)).Put(h.txn, update.SubmittedCommits[index])
-	}
-	refName := string(update.Ref)
-	commits, err := h.listExclusiveCommits(h.git, update.NewTip, update.OldTip)
-	// An entry with fewer commits lacks some submitted one, and does not tell which.
-	if err != nil || len(commits) < len(update.SubmittedCommits) {
-		return err
-	}
-	for index, submitted := range update.SubmittedCommits {
-		if len(commits) == len(update.SubmittedCommits) && commits[index] != submitted {
-			landed, err := h.findLandedCommit(refName, commits[index], newTip)
-			if err != nil {
-				return err
-			}
-			h.recordCopy(submitted, commits[index])
-			h.recordCopy(submitted, landed)
-		}
-		if err := h.recordRevision(refName, submitted, tip, newTip); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// recordDivergedSubmit records the copies that a provisional submit made, which its author may merge with their originals.
-func (h *history) recordDivergedSubmit(update pushjournal.Update) error {
+// recordJournaledCopies records the commits of update as the copies of its SubmittedCommits, if they are.
+func (h *history) recordJournaledCopies(update pushjournal.Update) error {
 	if len(update.SubmittedCommits) == 0 {
 		return nil
 	}
 	commits, err := h.listExclusiveCommits(h.git, update.NewTip, update.OldTip)
+	// A rebase has one commit for each submitted one. A merge has the submitted commits themselves.
 	if err != nil || len(commits) != len(update.SubmittedCommits) {
 		return err
 	}
@@ -94,96 +42,133 @@ func (h *history) recordDivergedSubmit(update pushjournal.Update) error {
 	return nil
 }
 
-// copyCommits rebases the unlanded commits. A merge would repeat the copied ones, or make the
-// diverged push that update builds on an ancestor of the branch, so that its author could no longer merge it.
-func (r updateReplay) copyCommits() (oid.ID, error) {
+// applyIndependentCommits lands the unlanded commits without r.missingBase and r.copied. A diverged push must not become
+// an ancestor of the branch, because its author could then no longer merge it. So the commits that descend from
+// one are copied, one by one, and their merges are left out. The others are merged, and keep their ids.
+func (r *updateReplay) applyIndependentCommits() (newTip oid.ID, err error) {
+	descendants, independentTips, err := r.splitUnlandedCommits()
+	if err != nil {
+		return oid.Zero, err
+	}
+	newTip = r.tip
+	for _, commit := range independentTips {
+		if newTip, err = r.mergeCommit(newTip, commit); err != nil {
+			return oid.Zero, err
+		}
+	}
+	var originals []oid.ID
+	for _, id := range descendants {
+		commit, err := r.git.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if len(commit.Parents) == 1 {
+			originals = append(originals, id)
+		} else if err := r.requireAutomaticMerge(id, *commit); err != nil {
+			return oid.Zero, err
+		}
+	}
+	if newTip, err = r.copyCommits(newTip, originals); err != nil {
+		return oid.Zero, err
+	}
+	for _, commit := range descendants {
+		r.keys.SubmittedCommit(string(r.update.Ref), commit).Put(r.txn, newTip)
+	}
+	return newTip, nil
+}
+
+// splitUnlandedCommits returns, oldest first, the unlanded commits that descend
+// from one of r.missingBase or r.copied, and the tips of the others.
+func (r *updateReplay) splitUnlandedCommits() (descendants, independentTips []oid.ID, _ error) {
+	isExcluded := map[oid.ID]bool{}
+	for _, commit := range slices.Concat(r.missingBase, r.copied) {
+		isExcluded[commit] = true
+	}
+	for _, commit := range r.unlanded {
+		parents, err := r.git.GetParents(commit)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !slices.ContainsFunc(parents, func(parent oid.ID) bool { return isExcluded[parent] }) {
+			independentTips = slices.DeleteFunc(independentTips, func(tip oid.ID) bool { return slices.Contains(parents, tip) })
+			independentTips = append(independentTips, commit)
+			continue
+		}
+		isExcluded[commit] = true
+		descendants = append(descendants, commit)
+	}
+	return descendants, independentTips, nil
+}
+
+// requireAutomaticMerge refuses the update unless commit, whose id is id, has no change that a merge of its parents would not make.
+func (r *updateReplay) requireAutomaticMerge(id oid.ID, commit object.Commit) error {
+	refusal := api.Refusef(api.CodeRefMoved, "It builds on a push that is not on the branch, and its merge %.12s has changes of its own.", id)
+	if len(commit.Parents) != 2 {
+		return refusal
+	}
+	merge, err := r.merger.MergeParents(r.ctx, commit)
+	if isPermanentRefusal(explainMergeConflict(err)) {
+		return refusal
+	}
+	if err != nil {
+		return err
+	}
+	if tree, err := r.git.GetTree(merge.Result); err != nil || tree != commit.Tree {
+		return cmp.Or[error](err, refusal)
+	}
+	return nil
+}
+
+// copyCommits rebases originals, which have one parent each, onto tip, and records the copies.
+func (r *updateReplay) copyCommits(tip oid.ID, originals []oid.ID) (oid.ID, error) {
+	if len(originals) == 0 {
+		return tip, nil
+	}
 	merger := r.merger
 	merger.Originals = map[oid.ID]oid.ID{}
-	newTip, err := merger.Rebase(r.ctx, r.tip, r.unlanded)
-	if err != nil {
+	newTip, rebaseError := merger.Rebase(r.ctx, tip, originals)
+	parents, parentsError := r.git.GetParents(originals[0])
+	if err := cmp.Or(rebaseError, parentsError); err != nil {
 		return oid.Zero, err
 	}
 	for copied, original := range merger.Originals {
 		r.recordCopy(original, copied)
-		r.keys.SubmittedCommit(string(r.update.Ref), original).Put(r.txn, newTip)
 	}
-	return newTip, nil
+	rebase := treemerge.CompletedMerge{Base: parents[0], Tip: tip, Other: originals[len(originals)-1], Result: newTip}
+	return newTip, merger.CheckDirectoryMoves(r.ctx, rebase, 1)
 }
 
-// squashCommits is copyCommits for commits with a merge. It applies the net diff of update as one commit.
-func (r updateReplay) squashCommits() (oid.ID, error) {
-	refName, oldTip := string(r.update.Ref), r.update.OldTip
-	// The net diff has the changes of each landed commit, unless oldTip has a copy of it.
-	repeated, err := r.partitionCommits(refName, r.copied, oldTip)
-	if err != nil {
-		return oid.Zero, err
+// checkIndependence refuses an update that may need a commit of r.missingBase that has not landed: one of a diverged
+// push of the same user, one by the author of an unlanded commit, or one that changed a file which the update changes.
+func (r *updateReplay) checkIndependence() error {
+	if len(r.missingBase) == 0 {
+		return nil
 	}
-	if r.hasPulledCommits || len(repeated.unlanded) > 0 {
-		return oid.Zero, api.Refusef(api.CodeRefMoved, "It has a merge, and a commit that has already landed through another replica.")
-	}
+	// The net diff lacks a change that both update.OldTip and a commit in r.unlanded make.
 	changeCounts, err := treemerge.CountChanges(r.ctx, r.git, r.unlanded)
-	if err != nil {
-		return oid.Zero, err
-	}
-	if err := r.merger.CheckRepeatedChanges(r.tip, oldTip, changeCounts); err != nil {
-		return oid.Zero, err
-	}
-	original, err := r.git.ReadCommit(r.update.NewTip)
-	if err != nil {
-		return oid.Zero, err
-	}
-	squashed := *original
-	squashed.Parents = []oid.ID{oldTip}
-	squashed.Message = fmt.Sprintf("Apply a provisional push from replica %s\n\nIts commits are %s..%s.\n",
-		r.getStatus().Name, oldTip, r.update.NewTip)
-	squashID, err := r.merger.Workspace.WriteCommit(&squashed)
-	if err != nil {
-		return oid.Zero, err
-	}
-	newTip, err := r.merger.Rebase(r.ctx, r.tip, []oid.ID{squashID})
-	if err != nil {
-		return oid.Zero, err
-	}
-	for _, commit := range r.unlanded {
-		r.recordCopy(commit, newTip)
-		r.keys.SubmittedCommit(refName, commit).Put(r.txn, newTip)
-	}
-	return newTip, nil
-}
-
-// checkIndependence refuses an update that may need a commit which it builds on and tip lacks:
-// one of a diverged push of the same user, one by the author of a commit in unlanded, or one that changed a file which update changes.
-func (h *history) checkIndependence(update pushjournal.Update, unlanded []oid.ID, tip oid.ID) error {
-	refName := string(update.Ref)
-	earlierCommits, err := h.listExclusiveCommits(h.git, update.OldTip, tip)
-	if err != nil {
-		return err
-	}
-	// The net diff lacks a change that both update.OldTip and a commit in unlanded make.
-	changeCounts, err := treemerge.CountChanges(h.ctx, h.git, unlanded)
 	if err != nil {
 		return err
 	}
 	isAuthor := map[string]bool{}
-	for _, id := range unlanded {
-		commit, err := h.git.ReadCommit(id)
+	for _, id := range r.unlanded {
+		commit, err := r.git.ReadCommit(id)
 		if err != nil {
 			return err
 		}
 		isAuthor[commit.Author.Email] = true
 	}
-	err = h.git.DiffCommits(h.ctx, update.OldTip, update.NewTip, func(change gitstore.Change) error {
+	err = r.git.DiffCommits(r.ctx, r.update.OldTip, r.update.NewTip, func(change gitstore.Change) error {
 		changeCounts[change.Path]++
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	ownDiverged := h.listDivergedRevisions()
+	ownDiverged := r.listDivergedRevisions()
 	dependent := api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")
-	for _, commit := range earlierCommits {
-		hasLanded, landedError := h.hasLanded(refName, commit, tip)
-		earlier, readError := h.git.ReadCommit(commit)
+	for _, commit := range r.missingBase {
+		hasLanded, landedError := r.hasLanded(string(r.update.Ref), commit, r.tip)
+		earlier, readError := r.git.ReadCommit(commit)
 		switch err := cmp.Or(landedError, readError); {
 		case err != nil:
 			return err
@@ -192,7 +177,7 @@ func (h *history) checkIndependence(update pushjournal.Update, unlanded []oid.ID
 		case len(earlier.Parents) == 0, isAuthor[earlier.Author.Email], slices.Contains(ownDiverged, commit.String()):
 			return dependent
 		}
-		err := h.git.DiffCommits(h.ctx, earlier.Parents[0], commit, func(change gitstore.Change) error {
+		err := r.git.DiffCommits(r.ctx, earlier.Parents[0], commit, func(change gitstore.Change) error {
 			if changeCounts[change.Path] > 0 {
 				return dependent
 			}

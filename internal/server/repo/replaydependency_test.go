@@ -69,7 +69,7 @@ func TestProvisionalSubmitDoesNotRelyOnAnotherUsersPushOfItsCommit(t *testing.T)
 	requireContent(t, bob, "caller.txt", "caller\n")
 }
 
-func TestReplayOfALaterPushDoesNotUndoAnEqualChangeOfTheMajority(t *testing.T) {
+func TestReplayMergesEachPushAsGitDoes(t *testing.T) {
 	t.Parallel()
 	const original, fixed = "1\n2\n3\n4\n5\n6\n7\n", "one\n2\n3\n4\n5\n6\n7\n"
 	const twoHunks, extended = "one\n2\n3\n4\n5\n6\nseven\n", "one\n2\n3\nfour\n5\n6\n7\n"
@@ -77,8 +77,8 @@ func TestReplayOfALaterPushDoesNotUndoAnEqualChangeOfTheMajority(t *testing.T) {
 		majority, expected string
 		provisional        []string
 	}{
-		"same-file":  {fixed, fixed, []string{fixed, original}},
-		"same-hunk":  {twoHunks, twoHunks, []string{fixed, extended, original}},
+		"same-file":  {fixed, original, []string{fixed, original}},
+		"same-hunk":  {twoHunks, "1\n2\n3\n4\n5\n6\nseven\n", []string{fixed, extended, original}},
 		"later-edit": {fixed, extended, []string{fixed, extended}},
 		"own-revert": {fixed, fixed, []string{"1\n2\n3\nfour\n5\n6\n7\n", original}},
 	}
@@ -108,13 +108,7 @@ func TestReplayOfALaterPushDoesNotUndoAnEqualChangeOfTheMajority(t *testing.T) {
 		carol.RunGit("reset", "--hard", "origin/"+branch)
 		requireContent(t, carol, script, versions.expected)
 	}
-	diverged, _, err := repository.NewClient("carol", "c").ListDiverged(t.Context(), "carol")
-	require.NoError(t, err)
-	countsByBranch := map[string]int{}
-	for _, ref := range diverged {
-		countsByBranch[ref.Branch]++
-	}
-	require.Equal(t, map[string]int{"same-file": 2, "same-hunk": 3}, countsByBranch)
+	require.Empty(t, listDiverged(t, repository, "carol"))
 }
 
 func TestReplayDoesNotLandOnABranchOfTheSameNameInAnotherScope(t *testing.T) {

@@ -102,7 +102,7 @@ func (s *Service) canReplay() bool {
 func (s *Service) replayJournal() error {
 	s.replay.startTime.Store(new(time.Now()))
 	defer s.replay.startTime.Store(nil)
-	defer s.versionKeys.Clear()
+	defer s.pushers.Clear()
 	for s.canReplay() && s.ctx.Err() == nil {
 		due := s.replay.selectDue(s.journal.List())
 		if len(due) == 0 {

@@ -90,8 +90,8 @@ type replicaData struct {
 
 	attributes sync.Map // repository name -> cachedAttributes
 	storedTips sync.Map // branchID -> storedTip
-	// versionKeys caches getVersionKey by commit during one replayJournal, since each entry needs the same commits.
-	versionKeys sync.Map
+	// pushers caches getPusher by commit during one replayJournal, since each entry needs the same commits.
+	pushers sync.Map
 	// migratedSequences maps a repository's name to a sequence number from which its moves are recorded.
 	migratedSequences sync.Map
 

@@ -22,40 +22,27 @@ func (s *session) getUnauthorizedKey(commit *object.Commit) state.Key[state.Unau
 	return s.keys.UnauthorizedCommit(fmt.Sprintln(commit.Author.Email, commit.Author.Time.Unix(), subject))
 }
 
-// recordUnauthorizedCommits records the commits of update that no branch has accepted and that have the committer of its tip.
+// recordUnauthorizedCommits records those of commits, the unaccepted ones of update, that have the committer of its tip.
 // One with another author is recorded by its id, since it shares getUnauthorizedKey with that author's own commit.
-func (s *session) recordUnauthorizedCommits(update pushjournal.Update, diverged api.DivergedRef, workspace *gitstore.Incoming) error {
-	rules, objects, err := s.openRules(workspace)
+func (h *history) recordUnauthorizedCommits(update pushjournal.Update, commits []oid.ID, diverged api.DivergedRef) error {
+	tip, err := h.git.ReadCommit(update.NewTip)
 	if err != nil {
 		return err
 	}
-	if err := objects.ensureObjects(update.NewTip); err != nil {
-		return err
-	}
-	commits, listError := objects.git.ListCommits(s.ctx, []oid.ID{update.NewTip}, func(commit oid.ID) (bool, error) {
-		if commit == update.OldTip {
-			return true, nil
-		}
-		return rules.IsAccepted(commit)
-	})
-	tip, readError := objects.git.ReadCommit(update.NewTip)
-	if err := cmp.Or(listError, readError); err != nil {
-		return err
-	}
 	for _, id := range commits {
-		commit, err := objects.git.ReadCommit(id)
+		commit, err := h.git.ReadCommit(id)
 		if err != nil {
 			return err
 		}
 		if commit.Committer.Email != tip.Committer.Email {
 			continue
 		}
-		key := s.getUnauthorizedKey(commit)
+		key := h.getUnauthorizedKey(commit)
 		if commit.Author.Email != commit.Committer.Email {
-			key = s.keys.UnauthorizedCommit(id.String())
+			key = h.keys.UnauthorizedCommit(id.String())
 		}
-		key.Put(s.txn, state.UnauthorizedCommit{Commit: id, Diverged: diverged})
-		s.keys.UnauthorizedCommitMarker().Put(s.txn, state.Marker{})
+		key.Put(h.txn, state.UnauthorizedCommit{Commit: id, Diverged: diverged})
+		h.keys.UnauthorizedCommitMarker().Put(h.txn, state.Marker{})
 	}
 	return nil
 }

@@ -47,8 +47,6 @@ type Entry struct {
 	// ScopeSequence is the sequence number of the state from which each NewBranchScope was inferred.
 	// It is 0 if the push had the option "parent-scope".
 	ScopeSequence uint64 `json:"scope_sequence,omitempty"`
-	// IsOverwrite reports the push option "overwrite". In a replay it allows only a merge that drops a revert.
-	IsOverwrite bool `json:"is_overwrite,omitempty"`
 	// LFSObjects are referenced by neither the replicated state nor an earlier entry.
 	LFSObjects []blobstore.Object `json:"lfs_objects,omitempty"`
 }
@@ -67,12 +65,10 @@ type Update struct {
 	BranchScope string `json:"branch_scope,omitempty"`
 	// NewBranchScope is the planned scope of a branch that this entry or an earlier one creates, or "".
 	NewBranchScope string `json:"new_branch_scope,omitempty"`
-	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
+	// IsSubmit reports that NewTip is a submitted commit, or its merge into OldTip.
+	IsSubmit bool `json:"is_submit,omitempty"`
+	// SubmittedCommits is set only in entries of releases that rebased submits. It has the original ids of the commits that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
-	// Authorships has the argument of state.RepositoryKeys.CopiedAuthorship for each of SubmittedCommits, if those were rebased.
-	Authorships [][]byte `json:"authorships,omitempty"`
-	// SubmittedParents has the original parent of each of SubmittedCommits, if those were rebased.
-	SubmittedParents []oid.ID `json:"submitted_parents,omitempty"`
 }
 
 // Attachment is a file to store with an entry.

@@ -1,0 +1,56 @@
+package explain
+
+import (
+	"fmt"
+	"strings"
+
+	"causal.example/causal/api"
+)
+
+// RefuseChangeOnBothSides is the cause of a provisional push that diverges, because pusher has changed path in
+// that push and in branchRevision. pusher is "" if the pusher of one of the two commits is unknown.
+func RefuseChangeOnBothSides(path, pusher, branchRevision string) error {
+	subject := pusher + " has"
+	if pusher == "" {
+		subject = "The same user may have"
+	}
+	return api.Refusef(api.CodeRefMoved, "%s changed %s both in this push and in commit %.12s of the branch. "+bothSidesCauseSuffix,
+		subject, FormatName(path), branchRevision)
+}
+
+// CopyRepair describes how to rebuild a pushed history without the commits of which it has copies.
+type CopyRepair struct {
+	// Branch is the branch to reset to, or "" to reset to the first of AcceptedRevisions.
+	Branch string
+	// AcceptedRevisions are the accepted commits that the history has and Branch lacks.
+	AcceptedRevisions []string
+	// OtherRevisions are the remaining commits, oldest first.
+	OtherRevisions []string
+}
+
+// RefuseCopyWithOriginal refuses a push whose tip has both originalRevision and copyRevision, which the server made of it.
+func RefuseCopyWithOriginal(originalRevision, copyRevision string, repair CopyRepair) error {
+	commands, mergedRevisions := []string{"git fetch origin"}, repair.AcceptedRevisions
+	if repair.Branch != "" {
+		commands[0] += " " + QuotePaths(repair.Branch)
+		commands = append(commands, "git reset --keep "+QuotePaths("origin/"+repair.Branch))
+	} else {
+		commands = append(commands, fmt.Sprintf("git reset --keep %.12s", mergedRevisions[0]))
+		mergedRevisions = mergedRevisions[1:]
+	}
+	for _, revision := range mergedRevisions {
+		commands = append(commands, fmt.Sprintf("git merge --no-edit %.12s", revision))
+	}
+	if len(repair.OtherRevisions) > 0 {
+		var cherryPick strings.Builder
+		cherryPick.WriteString("git cherry-pick --keep-redundant-commits")
+		for _, revision := range repair.OtherRevisions {
+			fmt.Fprintf(&cherryPick, " %.12s", revision)
+		}
+		commands = append(commands, cherryPick.String())
+	}
+	return api.Refusef(api.CodeConflict, "This push has both commit %.12s and the copy of it that the server made, which is in %.12s.\n"+
+		"A merge of the two silently drops a revert of either. Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
+		"Repeat your other commits without it, then push again:  %s",
+		originalRevision, copyRevision, strings.Join(commands, " && "))
+}

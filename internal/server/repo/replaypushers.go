@@ -1,0 +1,114 @@
+package repo
+
+import (
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
+)
+
+// Two lines of history by one user may be two versions of the same work, such as a commit and its amend, and
+// their merge would keep what the amend removed. No record tells, so a replay leaves that merge to the user.
+
+// automaticMergePusher is the recorded pusher of a merge that a replay made. Its changes are those of its parents.
+const automaticMergePusher = ""
+
+// recordPushers records the caller as the pusher of commits. The pushers of a whole imported history stay unknown.
+func (s *session) recordPushers(commits []oid.ID, options pushOptions) {
+	if options.isImport || len(commits) > maxIndexedCommitCount {
+		return
+	}
+	for _, commit := range commits {
+		s.keys.CommitPusher(commit).Put(s.txn, s.request.Caller.Name)
+	}
+}
+
+// getPusher returns the record state.RepositoryKeys.CommitPusher of an accepted commit.
+func (s *session) getPusher(commit oid.ID) (pusher string, isKnown bool) {
+	if cached, isCached := s.pushers.Load(commit); isCached {
+		return cached.(string), true
+	}
+	key := s.keys.CommitPusher(commit)
+	// A record of this transaction has version 0, and may never be committed.
+	if pusher, isKnown = key.Get(s.reader); isKnown && key.GetVersion(s.reader) != 0 {
+		s.pushers.Store(commit, pusher)
+	}
+	return pusher, isKnown
+}
+
+// pathsByPusher has the paths that each user's commits change. unknownPusher stands for any user.
+type pathsByPusher map[string]treemerge.ChangeCounts
+
+const unknownPusher = ""
+
+func (p pathsByPusher) addPaths(pusher string, counts treemerge.ChangeCounts) {
+	if p[pusher] == nil {
+		p[pusher] = treemerge.ChangeCounts{}
+	}
+	maps.Copy(p[pusher], counts)
+}
+
+// collectPushedPaths attributes each unlanded commit to the caller, and an accepted one also to its first pusher.
+func (r *updateReplay) collectPushedPaths() (pathsByPusher, error) {
+	paths := pathsByPusher{}
+	for _, commit := range r.unlanded {
+		counts, err := treemerge.CountChanges(r.ctx, r.git, []oid.ID{commit})
+		if err != nil {
+			return nil, err
+		}
+		paths.addPaths(r.request.Caller.Name, counts)
+		isAccepted, err := r.rules.IsAccepted(commit)
+		if err != nil {
+			return nil, err
+		}
+		if pusher, isKnown := r.keys.CommitPusher(commit).Get(r.reader); isAccepted && (!isKnown || pusher != automaticMergePusher) {
+			paths.addPaths(pusher, counts)
+		}
+	}
+	return paths, nil
+}
+
+// refuseChangesOnBothSides refuses the update if one user, or an unknown one, has changed a path both in an unlanded
+// commit and in a commit that only the branch has. The copies of commits that the update builds on do not count.
+func (r *updateReplay) refuseChangesOnBothSides() error {
+	pushedPaths, err := r.collectPushedPaths()
+	if err != nil {
+		return err
+	}
+	isCopy := map[oid.ID]bool{}
+	for _, original := range slices.Concat(r.missingBase, r.copied) {
+		copies, _ := r.keys.CommitCopies(original).Get(r.reader)
+		for _, copied := range copies {
+			isCopy[copied] = true
+		}
+	}
+	branchCommits, err := r.listExclusiveCommits(r.git, r.tip, r.update.NewTip)
+	if err != nil {
+		return err
+	}
+	for _, commit := range branchCommits {
+		pusher, isKnown := r.getPusher(commit)
+		ownPaths, unknownPaths := pushedPaths[pusher], pushedPaths[unknownPusher]
+		if !isKnown {
+			ownPaths, unknownPaths = nil, pushedPaths[r.request.Caller.Name]
+		}
+		if isCopy[commit] || (isKnown && pusher == automaticMergePusher) || len(ownPaths)+len(unknownPaths) == 0 {
+			continue
+		}
+		counts, err := treemerge.CountChanges(r.ctx, r.git, []oid.ID{commit})
+		if err != nil {
+			return err
+		}
+		for _, path := range slices.Sorted(maps.Keys(counts)) {
+			switch {
+			case ownPaths[path] > 0:
+				return explain.RefuseChangeOnBothSides(path, pusher, commit.String())
+			case unknownPaths[path] > 0:
+				return explain.RefuseChangeOnBothSides(path, unknownPusher, commit.String())
+			}
+		}
+	}
+	return nil
+}
