@@ -61,6 +61,8 @@ type job struct {
 	store     *state.Store
 	network   *peer.Network
 	report    Report
+	// endedEpoch is that of the old cluster.
+	endedEpoch uint64
 }
 
 // Run makes the stopped replica that options.Settings describe the first voter of a new cluster.
@@ -117,7 +119,10 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		return err
 	}
 	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
-		j.store.RaiseEpoch(uint64(time.Now().Unix()))
+		j.endedEpoch = j.store.GetEpoch()
+		if err := j.store.RaiseEpoch(uint64(time.Now().Unix())); err != nil {
+			return err
+		}
 		if err := j.findAbsentObjects(ctx); err != nil || j.KeepsTokens {
 			return err
 		}

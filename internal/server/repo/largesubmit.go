@@ -111,7 +111,7 @@ func (u *submit) commitStage(s *session) error {
 			return err
 		}
 	}
-	s.staged = staged
+	s.staged, u.attempt.submitOldTip = staged, ref.Tip.String()
 	s.txn.ReportSequence(&u.attempt.commitSequence)
 	err := s.txn.CommitStage(staged.stage, func() error {
 		command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: staged.newTip}

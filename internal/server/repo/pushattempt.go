@@ -49,13 +49,15 @@ type pushAttempt struct {
 	// plan and messages are the result of the latest evaluation.
 	plan     *chain.Plan
 	messages []string
-	// commitSequence is that of the command that committed a push with the option "unlock".
-	commitSequence uint64
+	// epoch and commitSequence identify the command that committed the push. commitSequence is 0 if it wrote nothing.
+	epoch, commitSequence uint64
+	// submitOldTip is the tip that a submit has landed on, or empty.
+	submitOldTip string
 }
 
 // evaluate checks the push against s and writes its effects there.
 func (p *pushAttempt) evaluate(s *session) error {
-	p.plan, p.messages = &chain.Plan{}, nil
+	p.plan, p.messages, p.epoch = &chain.Plan{}, nil, s.view.GetEpoch()
 	commands, err := p.compareTips(s)
 	if err != nil || len(commands) == 0 {
 		return err
@@ -106,8 +108,8 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if err := s.writeRefs(objects.git, commands, p.plan); err != nil {
 		return err
 	}
+	s.txn.ReportSequence(&p.commitSequence)
 	if p.options.unlock {
-		s.txn.ReportSequence(&p.commitSequence)
 		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releaseHeldFiles(p.plan.PushedFiles)))
 	}
 	if p.options.overwrite {

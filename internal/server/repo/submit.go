@@ -118,6 +118,7 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 		return err
 	}
 	if u.rebuilt.newTip != ref.Tip {
+		u.attempt.submitOldTip = ref.Tip.String()
 		return u.recordLanding(s)
 	}
 	if u.options.unlock {

@@ -47,6 +47,7 @@ const (
 	tableGuard         byte = 0x30
 	tableStage         byte = 0x31
 	tableAcceptance    byte = 0x32
+	tableEndedEpoch    byte = 0x3b
 	tableRegistration  byte = 0x3c
 	tableLastReport    byte = 0x3d
 	tableLastRelease   byte = 0x3e

@@ -125,20 +125,11 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	if err := staged.Install(); err != nil {
 		return err
 	}
-	s.RaiseEpoch(minimumEpoch)
-	_, err = s.Flush()
-	return err
+	return s.RaiseEpoch(minimumEpoch)
 }
 
 // GetEpoch returns the epoch. It must not run concurrently with a change of the state.
 func (s *Store) GetEpoch() uint64 { return s.meta.Epoch }
-
-// RaiseEpoch raises the epoch, to at least minimumEpoch, as of the next Flush. It bypasses the log, so it is
-// only for the initial state of a new cluster.
-func (s *Store) RaiseEpoch(minimumEpoch uint64) {
-	s.meta.Epoch = max(s.meta.Epoch+1, minimumEpoch)
-	s.publish(func(next *revision) { next.meta = s.meta })
-}
 
 // EditInitialState durably applies the writes of edit. Like RaiseEpoch, it bypasses the log.
 func (s *Store) EditInitialState(edit func(*Txn)) error {

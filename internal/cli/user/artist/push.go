@@ -91,7 +91,7 @@ func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushReques
 	}
 	revision := request.Commit
 	// The command's own result names the released locks, and a scope that it asked for.
-	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix, api.VersionPrefix)
+	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix, api.VersionPrefix, api.AcknowledgedPrefix)
 	if slices.Contains(request.Options, api.PushOptionUnlock) {
 		s.pushRelease = parsePushRelease(result.Messages)
 	}
