@@ -23,13 +23,17 @@ type PositionsRequest struct {
 	// pushed commit that the first would fast-forward. Both may be empty.
 	Branch string `json:"branch,omitempty"`
 	OldTip string `json:"old_tip,omitempty"`
+	// Overwrite gives those pushes PushOptionOverwrite.
+	Overwrite bool `json:"overwrite,omitempty"`
+	// ListsUnchosen requests PositionsReply.Unchosen.
+	ListsUnchosen bool `json:"lists_unchosen,omitempty"`
 }
 
 // Draft describes a commit that the server does not have.
 type Draft struct {
 	ID      string   `json:"id"`
 	Parents []string `json:"parents,omitempty"`
-	// Message supplies the Causal-Carry trailers.
+	// Message supplies the Causal-Carry and Causal-Sync trailers.
 	Message string `json:"message,omitempty"`
 	// Changes are all differences from the parent with the index BaseParent.
 	Changes    []DraftChange `json:"changes,omitempty"`
@@ -55,6 +59,8 @@ type PositionsReply struct {
 	Files []FilePositions `json:"files"`
 	// Refusals are what the push would get for the files that Paths does not name.
 	Refusals []*Refusal `json:"refusals,omitempty"`
+	// Unchosen has the refusals that a submit of the last revision would get without PushOptionLand. MissingLink is the unlanded edit.
+	Unchosen []*Refusal `json:"unchosen,omitempty"`
 	// Groups are the sets of paths that Drafts change together: the ends of moves, and sidecars.
 	Groups [][]string `json:"groups,omitempty"`
 }

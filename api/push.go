@@ -15,6 +15,8 @@ const (
 	PushOptionUnlock = "unlock"
 	// PushOptionOverwrite lets the holder's merge discard an edit.
 	PushOptionOverwrite = "overwrite"
+	// PushOptionLand lets a trunk gain unlanded edits without their own revisions or a later edit.
+	PushOptionLand = "land"
 	// PushOptionBulk lets one push delete or rewind several refs that hold other users' unlanded commits.
 	PushOptionBulk = "bulk"
 	// PushOptionVersion makes a push with PushOptionUnlock answer with VersionPrefix.
@@ -24,6 +26,9 @@ const (
 	// PushOptionParentScope, as "parent-scope=NAME", replaces the registration of a new branch, which needs a majority.
 	PushOptionParentScope = "parent-scope"
 )
+
+// SyncTrailer begins a line in the message of each commit that "git causal lock --sync" makes.
+const SyncTrailer = "Causal-Sync: "
 
 // DiskFullSuffix follows a replica's name in its refusal of a write that its disk has no room for.
 const DiskFullSuffix = " is full. Tell an admin, and use another replica meanwhile."

@@ -19,6 +19,7 @@ const (
 	CodeMergeable       Code = "mergeable"        // The file takes no locks.
 	CodeNoLock          Code = "no_lock"          // A push edits a file without its lock.
 	CodeDiscardsEdit    Code = "discards_edit"    // A merge keeps older content than one of its parents.
+	CodeUnchosenEdit    Code = "unchosen_edit"    // A push without the option "land" brings an unlanded edit to a trunk.
 	CodeConflictMarkers Code = "conflict_markers" // An edit is an unresolved merge of LFS pointers.
 	CodeKeyClash        Code = "key_clash"        // Two paths in a tree have one file key.
 	CodeAmbiguousScope  Code = "ambiguous_scope"  // A new branch could join several scopes.

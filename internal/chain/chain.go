@@ -94,6 +94,8 @@ type Commit struct {
 	Parents []oid.ID
 	// CarriedRevisions are the values of the Causal-Carry trailers.
 	CarriedRevisions []oid.ID
+	// IsSync reports the trailer Causal-Sync, which "git causal lock --sync" gives its commit.
+	IsSync bool
 }
 
 // Entry is a file in a tree.

@@ -39,6 +39,10 @@ type evaluation struct {
 	origins map[oid.ID]origin
 	// mergeBases caches findMergeBases.
 	mergeBases map[[2]oid.ID][]oid.ID
+	// ancestries caches hasRevision.
+	ancestries map[[2]oid.ID]bool
+	// landingCandidates has the files for which the trunk under check may gain an unchosen link.
+	landingCandidates orderedSet[filekey.Key]
 
 	// chains holds only the files with new links or anchors.
 	chains      map[FileID]*fileChain
@@ -70,6 +74,7 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		standings:  map[scopedCommit]Standing{},
 		origins:    map[oid.ID]origin{},
 		mergeBases: map[[2]oid.ID][]oid.ID{},
+		ancestries: map[[2]oid.ID]bool{},
 		chains:     map[FileID]*fileChain{},
 		moves:      map[scopedLink]*Move{},
 		reusedKeys: map[scopedCommit][]filekey.Key{},

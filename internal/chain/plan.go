@@ -19,6 +19,8 @@ type Push struct {
 	Scope string
 	// Overwrite is the push option "overwrite".
 	Overwrite bool
+	// Land is the push option "land".
+	Land bool
 	// FindRebaseSource is set if the server has rebased the new commits. It returns the
 	// commit from which their author had the file with key, or oid.Zero if that is unknown.
 	FindRebaseSource func(key filekey.Key) (oid.ID, error)

@@ -20,6 +20,10 @@ type PreviewQuery struct {
 	Keys []filekey.Key
 	// Commits are accepted commits, ids of Drafts, or oid.Zero for the empty tree.
 	Commits []oid.ID
+	// Overwrite is that of the push.
+	Overwrite bool
+	// ListsUnchosen requests Preview.Unchosen.
+	ListsUnchosen bool
 }
 
 // Preview is the answer to a PreviewQuery.
@@ -28,6 +32,8 @@ type Preview struct {
 	Files []FilePreview
 	// Violations has the first reason to refuse each file, whether or not the query names it.
 	Violations []Violation
+	// Unchosen has the violations that a submit of the last commit would get without Push.Land. Violations has none of them.
+	Unchosen []Violation
 	// Groups are the sets of paths that the drafts change together: the ends of moves, and sidecars.
 	Groups [][]string
 }
@@ -47,6 +53,7 @@ func (r Rules) Preview(query PreviewQuery) (Preview, error) {
 	if err != nil {
 		return Preview{}, err
 	}
+	e.push.Overwrite = query.Overwrite
 	for _, commit := range query.Commits {
 		if err := e.checkPushOf(commit); err != nil {
 			return Preview{}, err
@@ -56,6 +63,11 @@ func (r Rules) Preview(query PreviewQuery) (Preview, error) {
 	for index, key := range query.Keys {
 		preview.Files[index], err = e.previewFile(key, query.Commits)
 		if err != nil {
+			return Preview{}, err
+		}
+	}
+	if query.ListsUnchosen && len(query.Commits) > 0 {
+		if preview.Unchosen, err = e.previewLanding(query.Commits[len(query.Commits)-1]); err != nil {
 			return Preview{}, err
 		}
 	}
@@ -115,6 +127,26 @@ func (e *draftEvaluation) checkPushOf(commit oid.ID) (err error) {
 	}
 	branch.OldTip, branch.IsTrunk, e.tip = e.tip, e.branch == e.scope.Trunk, commit
 	return e.checkUpdate(branch, e.scope, branch.OldTip)
+}
+
+// previewLanding lists the unchosen links of a submit of commit. The trunk may have moved since the
+// commit's base, so the candidates are the files that differ from a merge base.
+func (e *draftEvaluation) previewLanding(commit oid.ID) ([]Violation, error) {
+	if e.branch != e.scope.Trunk || commit.IsZero() {
+		return nil, nil
+	}
+	bases, err := e.History.FindMergeBases(commit, e.scope.TrunkTip)
+	if err != nil || len(bases) == 0 {
+		return nil, err
+	}
+	err = e.History.Diff(bases[0], commit, func(change Change) error {
+		e.landingCandidates.add(filekey.FromPath(change.Path))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return e.listUnchosenLinks(e.scope, commit)
 }
 
 func (e *draftEvaluation) previewFile(key filekey.Key, commits []oid.ID) (FilePreview, error) {

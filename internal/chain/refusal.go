@@ -26,6 +26,8 @@ const (
 	CauseNoLock Cause = "no_lock"
 	// CauseDiscards means that a merge or fast-forward drops the edit in Link.
 	CauseDiscards Cause = "discards"
+	// CauseUnchosen means that the trunk would gain Link, an unlanded edit, only through a carry that nothing builds on.
+	CauseUnchosen Cause = "unchosen_edit"
 	// CauseKeyClash means that Path and OtherPath have one key in one tree. OtherPath ends in a slash if it is a directory.
 	CauseKeyClash Cause = "key_clash"
 	// CauseWindowsName means that Path is new, and Windows rejects it or treats it as another path.
@@ -101,6 +103,8 @@ type Violation struct {
 	IsMergeable bool
 	// IsRootCommit is set with CauseKeyClash if Commit has no parent.
 	IsRootCommit bool
+	// IsSynced is set with CauseUnchosen if a commit with Commit.IsSync carries Link, and IsOverwrite if the push has Push.Overwrite.
+	IsSynced, IsOverwrite bool
 }
 
 // Refusal is the error that reports violations. It lists a file at most once

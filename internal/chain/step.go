@@ -294,6 +294,9 @@ func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange
 	if err := e.noteLandedEdit(step, chain, change.result); err != nil {
 		return err
 	}
+	if err := e.noteLandingCandidate(step, chain, change.result); err != nil {
+		return err
+	}
 	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
 		e.noteMergeableTrunkChange(chain)
 	}

@@ -60,6 +60,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			DescribeLink(link),
 			"Correct the merge, keeping the later edit:  git causal merge",
 			"Or discard the edit on purpose, holding the lock:  "+OverwriteCommand)
+	case chain.CauseUnchosen:
+		return refuseUnchosenEdit(violation, link)
 	case chain.CauseKeyClash:
 		undoCommand := "git reset " + violation.Commit.String() + "~"
 		if violation.IsRootCommit {

@@ -3,6 +3,7 @@ package repo
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -24,7 +25,7 @@ func (s *Service) FindPositions(
 	if err != nil {
 		return reply, false, err
 	}
-	preview := chain.PreviewQuery{Unpushed: drafts.Unpushed}
+	preview := chain.PreviewQuery{Unpushed: drafts.Unpushed, Overwrite: body.Overwrite, ListsUnchosen: body.ListsUnchosen}
 	preview.Branch = cmp.Or(body.Branch, preview.Branch)
 	preview.Keys, err = parseKeys(body.Paths)
 	if err != nil {
@@ -56,15 +57,19 @@ func (s *session) renderPreview(query chain.PreviewQuery, preview chain.Preview)
 	for _, group := range preview.Groups {
 		reply.Groups = append(reply.Groups, mapPaths(group, api.EncodePath))
 	}
-	for _, violation := range preview.Violations {
+	for _, violation := range slices.Concat(preview.Violations, preview.Unchosen) {
 		id := chain.FileID{Scope: query.Scope, Key: filekey.FromPath(violation.Path)}
 		refusal, err := s.renderPreviewViolation(id, violation)
 		if err != nil {
 			return reply, err
 		}
-		if index, isNamed := indexes[id.Key]; isNamed {
+		switch index, isNamed := indexes[id.Key]; {
+		case violation.Cause == chain.CauseUnchosen:
+			refusal.Path = api.EncodePath(refusal.Path)
+			reply.Unchosen = append(reply.Unchosen, refusal)
+		case isNamed:
 			reply.Files[index].Refusal = refusal
-		} else {
+		default:
 			refusal.Path = api.EncodePath(refusal.Path)
 			reply.Refusals = append(reply.Refusals, refusal)
 		}

@@ -38,6 +38,7 @@ type pushOptions struct {
 	scope     string
 	unlock    bool
 	overwrite bool
+	land      bool
 	isBulk    bool
 	// parentScope is the argument of api.PushOptionParentScope.
 	parentScope string
@@ -60,6 +61,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.unlock = true
 		case name == api.PushOptionOverwrite && argument == "":
 			options.overwrite = true
+		case name == api.PushOptionLand && argument == "":
+			options.land = true
 		case name == api.PushOptionVersion && argument == "":
 			options.reportsVersion = true
 		case name == api.PushOptionBulk && argument == "":
@@ -76,7 +79,7 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.importScopes += " " + argument
 		default:
 			return options, api.Refusef(api.CodeInvalid,
-				"Push option %q is unknown. The options are unlock, overwrite, bulk and scope=NAME.", value)
+				"Push option %q is unknown. The options are unlock, overwrite, land, bulk and scope=NAME.", value)
 		}
 	}
 	return options, nil

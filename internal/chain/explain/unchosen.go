@@ -1,0 +1,33 @@
+package explain
+
+import (
+	"fmt"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+)
+
+// DescribeUnchosenEdit returns the first line of the refusal of a push that would bring link, an edit of path, to trunk.
+func DescribeUnchosenEdit(path, trunk string, link *api.Link) string {
+	return fmt.Sprintf("%s has an unlanded edit by %s, which this push would publish on %s.", FormatName(path), link.Author, trunk)
+}
+
+// refuseUnchosenEdit explains chain.CauseUnchosen. Its push repeats the option "overwrite", or the advice of
+// each of the two refusals would lead to the other.
+func refuseUnchosenEdit(violation chain.Violation, link *api.Link) *api.Refusal {
+	omitAdvice := "If you did not mean to land it, take it out of your commits:  git causal rescue " + quotePath(violation.Path)
+	if violation.IsSynced {
+		omitAdvice = "If you only took it with lock --sync, push your own commits without it:  git causal submit"
+	}
+	options := "-o " + api.PushOptionLand
+	if violation.IsOverwrite {
+		options += " -o " + api.PushOptionOverwrite
+	}
+	return newFileRefusal(api.CodeUnchosenEdit, violation.Path, violation.Branch, link,
+		DescribeUnchosenEdit(violation.Path, violation.Branch, link), DescribeLink(link), omitAdvice,
+		"Or land it on purpose, which cannot be retracted:  git push "+options+" origin "+
+			shellescape.Quote(violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
+		"A git-causal that prints this message is too old to land it. Upgrade it.")
+}
