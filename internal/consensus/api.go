@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,8 @@ type (
 	Status = core.Status
 	// MemberStatus describes one member. See [core.MemberStatus].
 	MemberStatus = core.MemberStatus
+	// Degradation says why a replica is much slower than the others. See [core.Degradation].
+	Degradation = core.Degradation
 )
 
 // The roles of a member.
@@ -58,6 +61,9 @@ const (
 	RoleVoter  = core.RoleVoter
 	RoleReader = core.RoleReader
 )
+
+// DegradationCauses lists every Degradation.Cause.
+var DegradationCauses = core.Causes
 
 // Errors to test with errors.Is.
 var (
@@ -106,6 +112,9 @@ type Config struct {
 	RetainedLogBytes int
 	// ArchiveBytes is how far behind a member may be for its entries to stay on disk, 2 GiB by default.
 	ArchiveBytes int
+	// ObserveSync, if set, gets the duration of each log write with its sync. ObserveLoopDelay, if set, gets the
+	// delay of each tick of the event loop. Neither may block.
+	ObserveSync, ObserveLoopDelay func(time.Duration)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -149,7 +149,12 @@ func (n *Node) openNextSession(ended *session) (*session, error) {
 
 func (s *session) advanceClock() {
 	now := time.Now()
-	s.core.AdvanceClock(now.Sub(s.clockTime))
+	elapsed := now.Sub(s.clockTime)
+	s.core.AdvanceClock(elapsed)
+	// One sample per tick keeps the turns of a busy replica from outweighing its delays.
+	if observe := s.node.config.ObserveLoopDelay; observe != nil && !now.Truncate(core.TickInterval).Equal(s.clockTime.Truncate(core.TickInterval)) {
+		observe(max(elapsed-core.TickInterval, 0))
+	}
 	s.clockTime = now
 }
 
@@ -213,7 +218,7 @@ func (s *session) startTask(work func() error, finish func()) {
 			if err == nil {
 				finish()
 			} else if s.core.GetHaltReason() == nil {
-				s.node.config.Logger.Error("storage failed; this replica takes no writes until it is restarted", "error", err)
+				s.node.config.Logger.Error("storage failed; this replica takes no writes until its full disk has room, or until it is restarted", "error", err)
 				s.core.Halt(fmt.Errorf("storage failed: %w", err))
 			}
 		}
@@ -228,6 +233,9 @@ func (s *session) startWrite(record *wire.LogRecord) {
 	s.startTask(func() error {
 		if staged != nil {
 			defer s.node.stagingSlot.Release(1)
+		}
+		if observe := s.node.config.ObserveSync; observe != nil && !record.IsSnapshot {
+			defer func(start time.Time) { observe(time.Since(start)) }(time.Now())
 		}
 		return s.storage.Write(record, staged)
 	}, s.core.FinishWrite)

@@ -85,6 +85,8 @@ type Core struct {
 	haltReason error
 	// waitReason is Status.WaitReason.
 	waitReason string
+	// waitReasonLoggedAt is when waitReason was last logged.
+	waitReasonLoggedAt time.Duration
 
 	// term and leaderID mirror raft. leaderID is 0 if no leader is known.
 	term     uint64
@@ -107,6 +109,7 @@ type Core struct {
 	placement  placementState
 	quorum     quorumState
 	lag        lagState
+	health     healthState
 	proposer   proposerState
 	pacing     pacingState
 	inbox      inboxState
@@ -177,7 +180,9 @@ func generateID(random *rand.Rand) uint64 {
 
 // AdvanceClock moves the clock forward by elapsed, but at most by maxClockStep.
 func (c *Core) AdvanceClock(elapsed time.Duration) {
-	c.now += min(elapsed, maxClockStep)
+	step := min(elapsed, maxClockStep)
+	c.now += step
+	c.measureDelays(elapsed, step)
 	c.election.ownSilence.recordGap(c.now, elapsed)
 	if elapsed > maxClockStep {
 		c.placement.pausedUntil = c.now + placementDelay
@@ -212,6 +217,7 @@ func (c *Core) runTimers() {
 	}
 	c.pacing.updateLoadInterval(c.now)
 	c.runElectionTimers()
+	c.updateHealth()
 	c.placeLeader()
 	c.updateQuorum()
 	c.updateWaitReason()

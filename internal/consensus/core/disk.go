@@ -12,8 +12,11 @@ import (
 
 const (
 	// diskCheckTimeout is how long a restarted replica waits for every other voter to check its disk
-	// before it relies on the ones that have answered, and how long a leader waits before it retires the id of an unchecked copy.
+	// before it relies on the ones that have answered.
 	diskCheckTimeout = 1500 * time.Millisecond
+	// copyRetirementTimeout is how long a leader waits before it retires the id of an unchecked copy, which then
+	// copies the whole state again. The links of a rebooted machine come up seconds apart.
+	copyRetirementTimeout = 15 * time.Second
 	// A voter that then starts an election skips between minSkippedTermCount and twice as many terms. If its
 	// disk is old, the terms that it has forgotten are not used again, so that a fork can be detected.
 	minSkippedTermCount = 4096

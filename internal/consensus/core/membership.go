@@ -253,10 +253,10 @@ func replaceMemberID(table *wire.MemberTable, memberIndex int, memberID uint64) 
 }
 
 // planCopyRetirement returns a table without the id of peer, the member at memberIndex, if its log has stayed an
-// unchecked copy for diskCheckTimeout and the other voters have a majority. Otherwise it returns nil.
+// unchecked copy for copyRetirementTimeout and the other voters have a majority. Otherwise it returns nil.
 func (c *Core) planCopyRetirement(memberIndex int, peer *peerState) *wire.MemberTable {
 	if !peer.ping.IsUncheckedCopy || peer.memberID != c.table.Members[memberIndex].Id ||
-		c.now-max(peer.uncheckedSince, peer.reachableSince) < diskCheckTimeout {
+		c.now-max(peer.uncheckedSince, peer.reachableSince) < copyRetirementTimeout {
 		return nil
 	}
 	availableCount := 1

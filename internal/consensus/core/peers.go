@@ -182,6 +182,8 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		IsUncheckedCopy:     c.disk.isUncheckedCopy(),
 		IsPromotable:        c.membership.catchUp == catchUpFinished,
 		HasInitialCopy:      c.membership.hasInitialCopy,
+		Slowness:            c.getReportedSlowness(),
+		IsDegraded:          c.health.degradation.Cause != "",
 	}
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
 		ping.Contacts = c.listContacts()

@@ -17,6 +17,10 @@ const (
 	stalledApplyTimeout = 2 * time.Second
 	stalledWriteTimeout = time.Second
 	stallPenalty        = 10 * time.Second
+	// A leader that has handed over for a stall costs as much as one that lacks a voter, for stallPenalty. That time
+	// doubles with each stall up to maxReturnDelay, so that recurring stalls do not move leadership back and forth.
+	// It starts anew after maxReturnDelay without a penalty.
+	maxReturnDelay = 5 * time.Minute
 	// transferRetryDelay follows each attempt, because commands wait while a transfer is in progress.
 	transferRetryDelay = 5 * time.Second
 )
@@ -27,6 +31,8 @@ type placementState struct {
 	isRetiring bool
 	// stalledUntil is the end of the penalty for a stalled write.
 	stalledUntil time.Duration
+	// returnDelay is the latest delay of this replica's return to leadership, which ends at returnAt.
+	returnDelay, returnAt time.Duration
 	// pausedUntil is the end of the penalty for a pause of the process.
 	pausedUntil    time.Duration
 	nextTransferAt time.Duration
@@ -45,8 +51,8 @@ func (c *Core) getLeaderCost() time.Duration {
 		return 0
 	}
 	worstRoundTrip, bestRoundTrip, penalty := time.Nanosecond, quorumTimeout, time.Duration(0)
-	if c.now < c.placement.pausedUntil && !c.isLeader() {
-		// It would be a slow leader, and the time that its clock skipped makes its round trips look short.
+	if c.now < max(c.placement.pausedUntil, c.placement.returnAt) && !c.isLeader() {
+		// It would be a slow leader, and any time that its clock skipped makes its round trips look short.
 		penalty = quorumTimeout
 	}
 	for _, memberID := range getVoterIDs(c.table) {
@@ -88,10 +94,22 @@ func (c *Core) isStorageSlow() bool {
 	return c.lag.isLagging || c.now-c.lag.samples[0].learnedAt > stalledApplyTimeout
 }
 
+// recordStall starts or extends the penalties of a replica that should not lead now.
+func (c *Core) recordStall() {
+	state := &c.placement
+	if c.now > state.returnAt+maxReturnDelay {
+		state.returnDelay = 0
+	}
+	if c.now >= state.stalledUntil && c.isLeader() {
+		state.returnDelay = min(max(2*state.returnDelay, stallPenalty), maxReturnDelay)
+	}
+	state.stalledUntil, state.returnAt = c.now+stallPenalty, c.now+state.returnDelay
+}
+
 func (c *Core) placeLeader() {
 	state := &c.placement
-	if c.isStorageSlow() || c.applier.isStateLost {
-		state.stalledUntil = c.now + stallPenalty
+	if c.isStorageSlow() || c.applier.isStateLost || c.health.degradation.Cause != "" {
+		c.recordStall()
 	}
 	if !c.isLeader() {
 		state.candidateID = 0

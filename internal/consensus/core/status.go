@@ -48,6 +48,8 @@ type MemberStatus struct {
 	LacksInitialCopy bool
 	// IsReachable is true if messages recently passed in both directions, and for the replica itself.
 	IsReachable bool
+	// IsDegraded is true while the member is reachable and has a Status.Degradation.
+	IsDegraded bool
 	// ContactID changes when the member restarts or rejoins, and when it is reachable again after it was not.
 	ContactID uint64
 	// Lag is the number of committed entries that the member had not applied at its last report.
@@ -77,9 +79,13 @@ type Status struct {
 	// IsStateLost is true while the replica has its log but no state.
 	IsStateLost bool
 	// IsStalled is true while the replica refuses requests because its own apply or log write hangs.
-	IsStalled    bool
-	AppliedIndex uint64
-	Term         uint64
+	IsStalled bool
+	// Degradation is set while the replica is much slower than a majority of the voters.
+	Degradation Degradation
+	// IsDiskUnconfirmed is true while the replica's log may be old, and waits for the other voters or for an admin.
+	IsDiskUnconfirmed bool
+	AppliedIndex      uint64
+	Term              uint64
 	// LastIndex and LastTerm identify the last entry of the log. They are 0 if it is empty.
 	LastIndex, LastTerm uint64
 	// WaitReason is set while a copied or lost disk keeps the cluster from having a leader. It says what an
@@ -114,12 +120,13 @@ func (c *Core) GetStatus() Status {
 		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),
 		Err:          c.haltReason,
 	}
+	status.IsDiskUnconfirmed = c.disk.isUncheckedCopy()
 	status.IsRecoveryPending = isRecoveryPending(c.knownTable)
 	for _, replaced := range c.knownTable.GetReplacedClusters() {
 		status.ReplacedClusterIDs = append(status.ReplacedClusterIDs, replaced.ClusterId)
 	}
 	if c.haltReason == nil {
-		status.Leader = c.getMemberName(c.leaderID)
+		status.Leader, status.Degradation = c.getMemberName(c.leaderID), c.health.degradation
 		switch {
 		case c.knownTable != nil && findMemberByName(c.knownTable, c.name) == nil:
 			status.Err = ErrRemoved
@@ -131,9 +138,11 @@ func (c *Core) GetStatus() Status {
 	}
 	for i, record := range c.knownTable.GetMembers() {
 		member := MemberStatus{Member: describeMember(record), IsLearner: !record.IsActive, IsReachable: true, ContactID: c.incarnation}
+		member.IsDegraded = status.Degradation.Cause != ""
 		appliedIndex, hasInitialCopy := c.log.applied.index, c.membership.hasInitialCopy
 		if peer := c.getPeer(record.Name); peer != nil {
 			member.IsReachable = c.haltReason == nil && c.isReachable(peer, quorumTimeout)
+			member.IsDegraded = member.IsReachable && peer.ping.GetIsDegraded()
 			member.RoundTrip, appliedIndex = peer.roundTrip, peer.ping.GetAppliedIndex()
 			member.ContactID = peer.incarnation + uint64(peer.reconnectedAt)
 			hasInitialCopy = peer.ping.GetHasInitialCopy()

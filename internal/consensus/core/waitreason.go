@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // waitRemedy ends every Status.WaitReason.
 const waitRemedy = `Start the voters that are down. If their disks are gone for good, ` +
 	`an admin rebuilds the cluster from a surviving replica with "causald recover"`
 
-// updateWaitReason logs each new reason why the cluster cannot elect a leader with the disks that answer.
+// waitReasonLogInterval repeats the error, so that the end of the log has it throughout the outage.
+const waitReasonLogInterval = 30 * time.Second
+
+// updateWaitReason logs why the cluster cannot elect a leader with the disks that answer.
 func (c *Core) updateWaitReason() {
 	reason := c.findWaitReason()
-	if reason != c.waitReason && reason != "" {
+	if reason != "" && (reason != c.waitReason || c.now-c.waitReasonLoggedAt >= waitReasonLogInterval) {
+		c.waitReasonLoggedAt = c.now
 		c.logger.Error("the cluster waits, because it might otherwise lose acknowledged writes", "reason", reason)
 	}
 	c.waitReason = reason

@@ -1537,8 +1537,12 @@ type Ping struct {
 	IsUncheckedCopy bool `protobuf:"varint,26,opt,name=is_unchecked_copy,json=isUncheckedCopy,proto3" json:"is_unchecked_copy,omitempty"`
 	// True once the sender, a new voter, has finished the first of its two copies.
 	HasInitialCopy bool `protobuf:"varint,27,opt,name=has_initial_copy,json=hasInitialCopy,proto3" json:"has_initial_copy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The delay of the sender's slowest resource, as a percentage of that resource's limit, or 0 if it serves no request.
+	Slowness uint64 `protobuf:"varint,28,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// True while the sender is much slower than a majority of the voters.
+	IsDegraded    bool `protobuf:"varint,29,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -1756,6 +1760,20 @@ func (x *Ping) GetIsUncheckedCopy() bool {
 func (x *Ping) GetHasInitialCopy() bool {
 	if x != nil {
 		return x.HasInitialCopy
+	}
+	return false
+}
+
+func (x *Ping) GetSlowness() uint64 {
+	if x != nil {
+		return x.Slowness
+	}
+	return 0
+}
+
+func (x *Ping) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
 	}
 	return false
 }
@@ -2161,7 +2179,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aContact\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
-	"\bduration\x18\x03 \x01(\x03R\bduration\"\xfd\a\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\"\xba\b\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -2198,7 +2216,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
 	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\x12*\n" +
 	"\x11is_unchecked_copy\x18\x1a \x01(\bR\x0fisUncheckedCopy\x12(\n" +
-	"\x10has_initial_copy\x18\x1b \x01(\bR\x0ehasInitialCopy\"\x8b\a\n" +
+	"\x10has_initial_copy\x18\x1b \x01(\bR\x0ehasInitialCopy\x12\x1a\n" +
+	"\bslowness\x18\x1c \x01(\x04R\bslowness\x12\x1f\n" +
+	"\vis_degraded\x18\x1d \x01(\bR\n" +
+	"isDegraded\"\x8b\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
