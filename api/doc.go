@@ -16,6 +16,10 @@ const (
 	// RepeatHeader is "true" on an attempt that follows one of unknown outcome. If it
 	// is refused, the server also refuses every other attempt with that request id.
 	RepeatHeader = "Causal-Repeat"
+	// FallbackHeader is "true" on a request whose client has another replica to try. A degraded replica refuses it.
+	FallbackHeader = "Causal-Has-Fallback"
+	// DegradedHeader is "true" on a degraded replica's reply to /healthz.
+	DegradedHeader = "Causal-Degraded"
 	// StaleHeader is "true" on a reply that a replica without a majority gave
 	// from its local state.
 	StaleHeader = "Causal-Stale"
@@ -54,6 +58,8 @@ type Status struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// WaitReason is set while a lost or copied disk keeps the cluster from having a leader, and says what to do.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// DegradedReason is set while the replica is much slower than a majority of the voters, and refuses locks.
+	DegradedReason string `json:"degraded_reason,omitempty"`
 	// UnixMicroseconds is the replica's time.
 	UnixMicroseconds int64 `json:"unix_microseconds,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +41,22 @@ func (e *TransportError) Error() string {
 	if e.IsOutcomeUnknown {
 		return "the server did not reply, so the request may or may not have taken effect: " + e.Cause.Error()
 	}
+	if certificate := findExpiredCertificate(e.Cause); certificate != nil {
+		return fmt.Sprintf("the server's TLS certificate expired at %s; ask an admin to renew it, unless this computer's clock (%s) is wrong: %v",
+			certificate.NotAfter.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339), e.Cause)
+	}
 	return "cannot reach the server: " + e.Cause.Error()
+}
+
+// IsCertificateExpired reports whether err comes from a replica that answered with an expired TLS certificate.
+func IsCertificateExpired(err error) bool { return findExpiredCertificate(err) != nil }
+
+func findExpiredCertificate(err error) *x509.Certificate {
+	// x509.Expired also covers a certificate that is not valid yet.
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && time.Now().After(invalid.Cert.NotAfter) {
+		return invalid.Cert
+	}
+	return nil
 }
 
 // Unwrap returns the refusal and the cause.
@@ -144,7 +160,7 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 		timeout = c.config.AttemptTimeout + request.extraTimeout
 	}
 	isRepeated := false
-	return c.failOver(ctx, func(replicaURL string) (err error) {
+	return c.failOver(ctx, func(replicaURL string, hasFallback bool) (err error) {
 		defer func() { isRepeated = isRepeated || api.GetCode(err) == api.CodeOutcomeUnknown }()
 		httpRequest, err := http.NewRequestWithContext(ctx, request.method, replicaURL+request.path, bytes.NewReader(body))
 		if err != nil {
@@ -157,6 +173,9 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 		}
 		if request.isWrite && requestID != "" {
 			httpRequest.Header.Set(api.RequestIDHeader, requestID)
+		}
+		if hasFallback {
+			httpRequest.Header.Set(api.FallbackHeader, "true")
 		}
 		if isRepeated {
 			httpRequest.Header.Set(api.RepeatHeader, "true")
@@ -186,16 +205,25 @@ func (c *Client) sendOnce(
 
 // failOver calls attempt for one replica after another until it succeeds or
 // gets a final refusal. Otherwise it returns the most significant failure.
-func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) error) error {
+// A degraded replica gets a second attempt, without hasFallback, after all others have failed.
+func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string, hasFallback bool) error) error {
 	start := time.Now()
 	replicaCount := int64(len(c.config.ReplicaURLs))
 	var failure error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		firstIndex := c.preferredIndex.Load()
 		timeout, roundDelay := c.config.RetryTimeout, delay
-		for offset := range replicaCount {
-			index := (firstIndex + offset) % replicaCount
-			err := attempt(c.config.ReplicaURLs[index])
+		var degradedIndexes []int64
+		for offset := int64(0); offset < replicaCount+int64(len(degradedIndexes)); offset++ {
+			index, hasFallback := (firstIndex+offset)%replicaCount, replicaCount > 1 && offset < replicaCount
+			if offset >= replicaCount {
+				index = degradedIndexes[offset-replicaCount]
+			}
+			err := attempt(c.config.ReplicaURLs[index], hasFallback)
+			if hasFallback && api.IsDegraded(err) {
+				degradedIndexes = append(degradedIndexes, index)
+				continue
+			}
 			if !IsRetryable(err) {
 				c.preferredIndex.Store(index)
 				if err != nil && api.GetCode(failure) == api.CodeOutcomeUnknown && !isFinal(err) {
@@ -227,12 +255,12 @@ func isFinal(err error) bool {
 }
 
 // rankFailure orders retryable errors. An unknown outcome must never be hidden
-// by a later attempt, and a replica's reply says more than a failed connection.
+// by a later attempt, and a replica's reply or certificate says more than a failed connection.
 func rankFailure(err error) int {
 	if api.GetCode(err) == api.CodeOutcomeUnknown {
 		return 2
 	}
-	if _, isTransport := errors.AsType[*TransportError](err); isTransport {
+	if _, isTransport := errors.AsType[*TransportError](err); isTransport && !IsCertificateExpired(err) {
 		return 0
 	}
 	return 1

@@ -17,7 +17,7 @@ func TestPanicInATurnEndsTheProcessAlthoughTheCallerRecovers(t *testing.T) {
 	const childVariable, panicValue = "CAUSAL_TEST_PANIC_IN_TURN", "a violated invariant"
 	if os.Getenv(childVariable) != "" {
 		loop := newEventLoop()
-		loop.session = &session{core: &core.Core{}, clockTime: time.Now()}
+		loop.session = &session{node: &Node{}, core: &core.Core{}, clockTime: time.Now()}
 		loop.finishTurn()
 		_ = panics.Catch(func() error {
 			loop.postEvent(func(*session) { panic(panicValue) })

@@ -38,18 +38,26 @@ func (s *certificateSource) reload() (isChanged bool, err error) {
 	return previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, slices.Equal), nil
 }
 
+func (s *certificateSource) getExpiry() time.Time { return s.current.Load().Leaf.NotAfter }
+
+func (s *certificateSource) isExpired() bool { return time.Now().After(s.getExpiry()) }
+
 // runReloadLoop reloads until ctx ends, and logs each change of outcome.
 func (s *certificateSource) runReloadLoop(ctx context.Context, logger *slog.Logger) {
-	var wasFailing bool
+	var wasFailing, wasExpired bool
 	for timing.Sleep(ctx, certificateReloadInterval) {
 		isChanged, err := s.reload()
 		switch {
 		case isChanged:
-			logger.Info("TLS certificate reloaded", "not_after", s.current.Load().Leaf.NotAfter)
+			logger.Info("TLS certificate reloaded", "not_after", s.getExpiry())
 		case err != nil && !wasFailing:
 			logger.Warn("keeping the previous TLS certificate", "error", err)
 		}
-		wasFailing = err != nil
+		isExpired := s.isExpired()
+		if isExpired && (isChanged || !wasExpired) {
+			logger.Error("the TLS certificate has expired, so clients refuse this replica", "path", s.certificateFile, "not_after", s.getExpiry())
+		}
+		wasFailing, wasExpired = err != nil, isExpired
 	}
 }
 

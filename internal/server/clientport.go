@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/maintenance"
 	"causal.example/causal/internal/server/outage"
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 )
 
 func (r *replica) listenToClients() error {
-	metrics := newMetrics()
+	metrics := r.metrics
 	observer := newClusterObserver(r.network, r.node.GetStatus)
 	handler := httpapi.New(httpapi.Config{
 		Outages: r.startOutageMonitor(), Budget: r.budget, Network: r.network,
@@ -58,6 +60,7 @@ func (r *replica) listenToClients() error {
 		if err != nil {
 			return err
 		}
+		r.certificates = certificates
 		ctx, cancel := context.WithCancel(context.Background())
 		server.RegisterOnShutdown(cancel)
 		go certificates.runReloadLoop(ctx, r.logger)
@@ -83,9 +86,7 @@ func (r *replica) startOutageMonitor() *outage.Monitor {
 		sequence, hasQuorum := r.database.GetSequence(), r.node.GetStatus().HasQuorum
 		return outage.Sample{Sequence: sequence, HasQuorum: hasQuorum, Time: time.Now()}
 	})
-	ctx, cancel := context.WithCancel(context.Background())
-	r.addStop(func() error { cancel(); return nil })
-	go monitor.Run(ctx)
+	go monitor.Run(r.newPartContext())
 	return monitor
 }
 
@@ -96,6 +97,9 @@ func (r *replica) addHealthChecks(next http.Handler) http.Handler {
 		switch request.URL.Path {
 		case "/healthz":
 			problem = r.checkHealth()
+			if r.node.GetStatus().Degradation.Cause != "" {
+				writer.Header().Set(api.DegradedHeader, "true")
+			}
 		case "/readyz":
 			problem = r.checkReadiness(request.Context(), request.URL.Query().Has("quorum"))
 		default:
@@ -116,6 +120,8 @@ func (r *replica) checkHealth() string {
 	switch err := r.node.GetStatus().Err; {
 	case errors.Is(err, consensus.ErrRemoved) && r.repo.CountProvisionalPushes() > 0:
 		return "this replica was removed, and has provisional pushes that it cannot replay; its log lists them"
+	case diskspace.IsFull(err):
+		return "this replica's disk is full; it takes writes again by itself once the disk has room"
 	case err != nil:
 		return "this replica has stopped taking writes; its log has the cause"
 	}
@@ -132,12 +138,18 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return problem
 	}
 	switch status := r.node.GetStatus(); {
+	case r.certificates != nil && r.certificates.isExpired():
+		return "this replica's TLS certificate expired at " + r.certificates.getExpiry().Format(time.RFC3339) + ": replace http.certificate_file"
 	case status.WaitReason != "" && (needsQuorum || !status.IsCaughtUp):
 		return status.WaitReason
+	case status.IsDiskUnconfirmed:
+		return "after a reboot or a copy, this replica waits for every other voter to check its disk"
 	case !status.IsCaughtUp:
 		return "this replica is catching up"
 	case status.IsStalled:
 		return "this replica's storage has stalled"
+	case needsQuorum && status.Degradation.Cause != "":
+		return "this replica is degraded: " + status.Degradation.Description
 	case r.objects.HasDetachedObjectDirectory():
 		return "an object directory of this replica was unmounted or replaced: mount it and restart the replica"
 	case r.objects.IsFillingStore(ctx):

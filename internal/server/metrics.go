@@ -77,6 +77,7 @@ func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
 		samples := sampleWriter(output)
 		status := r.node.GetStatus()
 		samples.writeConsensus(status)
+		samples.writeHealth(r, status)
 		for _, member := range status.Members {
 			if member.Name != status.Name {
 				samples.writeLink(member.Name, r.network.GetLinkStatistics(member.Name))
@@ -128,7 +129,7 @@ func (w sampleWriter) writeCounter(name, help string, value uint64) {
 }
 
 func (w sampleWriter) writeMemberGauge(name, help, member string, value float64) {
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, []string{"member"}, nil), prometheus.GaugeValue, value, member)
+	w.writeLabeledGauge(name, help, "member", member, value)
 }
 
 func (w sampleWriter) writeConsensus(status consensus.Status) {

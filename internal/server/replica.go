@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/storage/diskfault"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -32,6 +33,13 @@ type replica struct {
 	settings  *config.Config
 	directory *datadir.Directory
 	logger    *slog.Logger
+	// resumeDelay is the least time between a write that finds the disk full and the restart.
+	resumeDelay time.Duration
+
+	metrics     *metrics
+	storeProbes []*storeProbe
+	// certificates is nil without TLS.
+	certificates *certificateSource
 
 	budget   *budget.Budget
 	store    *state.Store
@@ -56,14 +64,19 @@ type replica struct {
 }
 
 // runReplica starts all parts, waits for ctx or a failure, and stops them.
-func runReplica(ctx context.Context, settings *config.Config, directory *datadir.Directory, logger *slog.Logger) (err error) {
-	r := &replica{settings: settings, directory: directory, logger: logger, started: make(chan struct{}), failures: make(chan error, 1)}
+func runReplica(ctx context.Context, settings *config.Config, directory *datadir.Directory, logger *slog.Logger, resumeDelay time.Duration) (err error) {
+	r := &replica{
+		settings: settings, directory: directory, logger: logger, resumeDelay: resumeDelay, metrics: newMetrics(),
+		started: make(chan struct{}), failures: make(chan error, 1),
+	}
 	defer func() {
 		for _, stop := range slices.Backward(r.stops) {
 			err = errors.Join(err, stop())
 		}
 	}()
-	for _, start := range []func() error{r.openState, r.openObjectStores, r.listenToPeers, r.joinCluster, r.startServices, r.listenToClients} {
+	for _, start := range []func() error{
+		r.openState, r.openObjectStores, r.listenToPeers, r.joinCluster, r.startServices, r.startStoreProbes, r.watchFullDisk, r.listenToClients,
+	} {
 		if err := start(); err != nil {
 			return err
 		}
@@ -87,10 +100,17 @@ func (r *replica) fail(err error) {
 
 func (r *replica) addStop(stop func() error) { r.stops = append(r.stops, stop) }
 
+// newPartContext returns a context that ends when the part that is being started stops.
+func (r *replica) newPartContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	r.addStop(func() error { cancel(); return nil })
+	return ctx
+}
+
 func (r *replica) openState() (err error) {
 	memory := divideMemory(r.settings.GetMemoryLimit())
 	r.store, err = state.Open(r.directory.GetPath(datadir.PartState), state.Options{
-		CacheSize: memory.stateCache, MemTableSize: uint64(memory.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
+		FS: diskfault.GetFS(), CacheSize: memory.stateCache, MemTableSize: uint64(memory.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
 	})
 	if err != nil {
 		return err
@@ -177,7 +197,9 @@ func (r *replica) joinCluster() (err error) {
 	}
 	r.node, err = consensus.Start(consensus.Config{
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartLog), WitnessPath: witnessPath, StateMachine: r.store,
-		Network: r.network, Seeds: r.settings.Peer.GetSeeds(), CatchUp: r.objects.CatchUp, Logger: r.logger,
+		Network: r.network, Seeds: r.settings.Peer.GetSeeds(), CatchUp: r.objects.CatchUp, Logger: r.logger, FS: diskfault.GetFS(),
+		ObserveSync:      r.metrics.newDelayObserver("causal_log_sync_duration_seconds", "Duration of each write to the log, with its sync."),
+		ObserveLoopDelay: r.metrics.newDelayObserver("causal_raft_loop_delay_seconds", "Delay of each tick of the consensus loop."),
 	})
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func TestRebootDuringARejoinDoesNotStopTheCluster(t *testing.T) {
 			s.runFor(3 * time.Second)
 			s.getLink(last.name, a.name).isCut = true
 			a.startProcess()
-			s.requireWithin(10*time.Second, "a rejoins", func() bool { return s.counts["rejoin"] > 0 })
+			s.requireWithin(25*time.Second, "a rejoins", func() bool { return s.counts["rejoin"] > 0 })
 			for _, r := range []*replica{a, b, last} {
 				r.shutDownMachine()
 			}
@@ -65,7 +65,7 @@ func TestRebootedVoterKeepsItsLogIfItsNetworkStartsLate(t *testing.T) {
 			a.startProcess()
 			s.runFor(5 * time.Second)
 			s.setIsolated(a, false)
-			s.cutLinkTemporarily(delayed, a, 700*time.Millisecond)
+			s.cutLinkTemporarily(delayed, a, 10*time.Second)
 			s.waitUntilReady(s.members)
 		}
 		if count := s.counts["rejoin"]; count > 0 {
@@ -110,7 +110,7 @@ func TestRandomReboots(t *testing.T) {
 
 func (s *scenario) rebootBehindCutLink(r *replica) {
 	r.shutDownMachine()
-	s.cutLinkTemporarily(drawElement(s.world, s.members...), r, s.drawDuration(6*time.Second))
+	s.cutLinkTemporarily(drawElement(s.world, s.members...), r, s.drawDuration(drawElement(s.world, 6*time.Second, 40*time.Second)))
 	r.startProcess()
 }
 

@@ -95,7 +95,7 @@ func (h *Handler) getStatus(*exchange) (api.Status, bool, error) {
 	status := h.config.Node.GetStatus()
 	return api.Status{
 		Name: status.Name, Leader: status.Leader, HasQuorum: status.HasQuorum && status.IsCaughtUp, AppliedIndex: status.AppliedIndex,
-		WaitReason: status.WaitReason, UnixMicroseconds: time.Now().UnixMicro(),
+		WaitReason: status.WaitReason, DegradedReason: status.Degradation.Description, UnixMicroseconds: time.Now().UnixMicro(),
 	}, false, nil
 }
 

@@ -8,7 +8,16 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/storage/diskfault"
 )
+
+func syncFile(file *os.File) error {
+	if err := diskfault.PrecedeSync(file.Name()); err != nil {
+		return err
+	}
+	return file.Sync()
+}
 
 // SyncPaths makes the content of files, and the entries of directories, durable, in order.
 func SyncPaths(paths ...string) error {
@@ -17,7 +26,7 @@ func SyncPaths(paths ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		if err := errors.Join(syncFile(file), file.Close()); err != nil {
 			return err
 		}
 	}
@@ -43,7 +52,7 @@ func SyncFiles(files []*os.File) error {
 		startWriteback(file)
 	}
 	for _, file := range files {
-		if err := file.Sync(); err != nil {
+		if err := syncFile(file); err != nil {
 			return err
 		}
 	}

@@ -21,14 +21,14 @@ func (r *Remote) SelectReplica(ctx context.Context, credentials Credentials) (st
 	return replicaURL, err
 }
 
-// ProbeReplicas returns the first replica that has a majority, or else the first
-// that answers, or else the first.
+// ProbeReplicas returns the first replica that has a majority and is not degraded, or else a degraded one,
+// or else the first that answers, or else the first.
 func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (selectedURL string, hasMajority bool, err error) {
 	httpClient, err := r.newHTTPClient(ctx)
 	if err != nil {
 		return "", false, err
 	}
-	fallbackURL := ""
+	degradedURL, fallbackURL := "", ""
 	for _, replicaURL := range r.ReplicaURLs {
 		replica, err := client.New(client.Config{
 			ReplicaURLs: []string{replicaURL}, User: credentials.User, Token: credentials.Token,
@@ -41,6 +41,10 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		if err == nil {
 			r.ReplicaMicroseconds.Store(status.UnixMicroseconds)
 		}
+		if status.HasQuorum && status.DegradedReason != "" {
+			degradedURL = replicaURL
+			continue
+		}
 		// A replica that refuses the credentials is up, and Git reports the refusal.
 		// Only a proxy that has dropped its replica's route answers "not found".
 		if status.HasQuorum || (err != nil && !client.IsRetryable(err) && api.GetCode(err) != api.CodeNotFound) {
@@ -50,5 +54,5 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 			fallbackURL = replicaURL
 		}
 	}
-	return cmp.Or(fallbackURL, r.ReplicaURLs[0]), false, nil
+	return cmp.Or(degradedURL, fallbackURL, r.ReplicaURLs[0]), degradedURL != "", nil
 }

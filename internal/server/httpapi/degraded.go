@@ -1,0 +1,27 @@
+package httpapi
+
+import (
+	"strings"
+
+	"causal.example/causal/api"
+)
+
+// grantPatterns are the routes that grant locks.
+var grantPatterns = map[string]bool{
+	"POST " + lfsRoot + "/locks":              true,
+	"POST " + repositoryRoot + "/locks":       true,
+	"POST " + repositoryRoot + "/locks/queue": true,
+}
+
+// refuseIfDegraded sends clients to the faster replicas. It refuses every lock request, and other requests only if
+// their client has another replica to try. A lock request is never forwarded, because only the replica that its client
+// called knows when it arrived and whether its reply did: see journal/bug-forwarded-locks-broke-promises.md.
+func (h *Handler) refuseIfDegraded(call *exchange, row route) error {
+	status := h.config.Node.GetStatus()
+	if status.Degradation.Cause == "" || row.pattern == statusPattern ||
+		!grantPatterns[row.pattern] && !strings.EqualFold(call.request.Header.Get(api.FallbackHeader), "true") {
+		return nil
+	}
+	return api.Refusef(api.CodeUnavailable, "Replica %s is degraded: %s. Nothing was changed."+api.DegradedSuffix,
+		status.Name, status.Degradation.Description)
+}
