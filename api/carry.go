@@ -30,9 +30,6 @@ type CarryReply struct {
 	// Files starts with the requested files. It omits mergeable files, and those
 	// of which the revision already has the link.
 	Files []CarriedFile `json:"files"`
-	// MergeableFiles are the sidecars that have no chain. Each Link has only Path, Revision,
-	// Author and Branch. The sidecar is to be merged with its version at that revision.
-	MergeableFiles []CarriedFile `json:"mergeable_files,omitempty"`
 	// MergeableReferences are the request's references that have no chain. They are not carried.
 	MergeableReferences []CarryReference `json:"mergeable_references,omitempty"`
 }
@@ -47,7 +44,7 @@ const (
 	CarrySource      CarryReason = "source"      // The file was moved to a carried file.
 	CarryRetracted   CarryReason = "retracted"   // The file is the other half of a retracted move.
 	CarryReferenced  CarryReason = "referenced"  // The file is one of the request's references.
-	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file plus a suffix.
+	CarrySidecar     CarryReason = "sidecar"     // The file is a sidecar or the owner of a carried file.
 )
 
 // CarriedFile is one file of a carry.
@@ -60,9 +57,6 @@ type CarriedFile struct {
 	Group int `json:"group"`
 	// ReplacesUnknown reports that the revision has an edit from a time when the file needed no lock, which Link lacks.
 	ReplacesUnknown bool `json:"replaces_unknown,omitempty"`
-	// BaseRevision, for a mergeable sidecar, is the revision of the link of its file that the carry's parent has.
-	// After an earlier carry or squash, it is newer than the merge base.
-	BaseRevision string `json:"base_revision,omitempty"`
 	// IsUnlanded reports that the scope's trunk lacks the link.
 	IsUnlanded bool `json:"is_unlanded"`
 	// IsBranchDeleted reports an unlanded link whose branch no longer exists, and whose content the revision lacks.

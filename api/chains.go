@@ -90,6 +90,8 @@ type FileStatus struct {
 	Head           *Link `json:"head,omitempty"`
 	IsBranchBehind bool  `json:"is_branch_behind"`
 	IsBaseBehind   bool  `json:"is_base_behind"`
+	// IsGroupBehind reports that either lacks the head of a file with the same lock: the asset or one of its sidecars.
+	IsGroupBehind bool `json:"is_group_behind,omitempty"`
 	// RetractedLinks are the last MaxRetractedLinks void links after Head, newest first.
 	RetractedLinks []Link `json:"retracted_links,omitempty"`
 }

@@ -29,6 +29,8 @@ func (r Rules) EvaluateUnlandedRetract(request UnlandedRetract) ([]FileUpdate, [
 	if err != nil {
 		return nil, nil, err
 	}
+	// request.Keys has whole groups, so every link that may be voided with one of the same group is selected below.
+	run.isSelectable = func(filekey.Key, Link) bool { return false }
 	var builtUpon []Violation
 	for _, key := range request.Keys {
 		violation, err := run.selectUnlandedLinks(key, request)

@@ -109,6 +109,14 @@ func (c *fileChain) isUnmergeable(snapshots ...snapshot) (bool, error) {
 	if !c.isDormant {
 		return true, nil
 	}
+	if hasOwner, err := c.hasUnmergeableOwner(snapshots...); err != nil || hasOwner {
+		return hasOwner, err
+	}
+	return c.isUnmergeableByItself(snapshots...)
+}
+
+// isUnmergeableByItself is isUnmergeable without the file's record and its owner.
+func (c *fileChain) isUnmergeableByItself(snapshots ...snapshot) (bool, error) {
 	matcher, err := c.rules.loadAttributes()
 	if err != nil {
 		return false, err

@@ -212,7 +212,7 @@ func (c *commitClosure) refuseSplitMove(step *step, need requirement) error {
 	if file == nil {
 		file = c.pending[need.origin]
 	}
-	violation := findLockViolation(file.chain.record, c.push.Pusher, false, false)
+	violation := findLockViolation(file.chain, c.push.Pusher, false, false)
 	if file.change.key == need.cause.Key {
 		link, err := file.chain.getLink(need.cause.Index)
 		if err != nil {

@@ -22,7 +22,7 @@ const (
 	ReasonSource CarryReason = "source"
 	// ReasonRetracted marks the other half of a retracted move that the commit has.
 	ReasonRetracted CarryReason = "retracted"
-	// ReasonSidecar marks the sidecar of a carried file.
+	// ReasonSidecar marks a sidecar of a carried file, or the owner of a carried sidecar.
 	ReasonSidecar CarryReason = "sidecar"
 )
 
@@ -48,16 +48,11 @@ type CarriedFile struct {
 	KeepsContent bool
 	// ReplacesUnknown reports that the commit has an edit which is not a link, and which Link lacks.
 	ReplacesUnknown bool
-	// BaseRevision, for a mergeable sidecar, is the revision of the link of its owner that the commit has, or oid.Zero.
-	BaseRevision oid.ID
 }
 
 // CarryPlan is the result of PlanCarry.
 type CarryPlan struct {
 	Files []CarriedFile
-	// MergeableFiles are the sidecars that have no chain. The Link of each is that of its owner,
-	// with the Revision that has the sidecar's version.
-	MergeableFiles []CarriedFile
 	// MergeableReferences are the indexes of the references that have no chain, and are not carried.
 	MergeableReferences []int
 }
@@ -95,7 +90,7 @@ func (r Rules) PlanCarry(
 	p.requiresOwners = true
 	var plan CarryPlan
 	for requestIndex, key := range keys {
-		if _, err := p.requireVersion(key, oid.Zero, carryOrigin{ReasonRequested, requestIndex}); err != nil {
+		if err := p.requireGroupHeads(key, requestIndex); err != nil {
 			return CarryPlan{}, err
 		}
 	}
@@ -109,7 +104,7 @@ func (r Rules) PlanCarry(
 			plan.MergeableReferences = append(plan.MergeableReferences, index)
 		}
 	}
-	if err := p.addFilesWithSidecars(&plan); err != nil {
+	if plan.Files, err = p.listFilesWithGroups(); err != nil {
 		return CarryPlan{}, err
 	}
 	p.numberGroups(plan)
@@ -132,7 +127,7 @@ func (p *carryPlanner) requireVersion(
 	if err != nil || !isUnmergeable {
 		return false, err
 	}
-	if isAhead, err := p.isAheadOfBase(file.chain, versions[0]); err != nil || isAhead {
+	if isAhead, err := p.isAheadOfHead(file.chain, versions[0]); err != nil || isAhead {
 		return true, err
 	}
 	index := file.chain.record.Head.Index
@@ -297,13 +292,11 @@ func (p *carryPlanner) numberGroups(plan CarryPlan) {
 		}
 	}
 	numbers := map[filekey.Key]int{}
-	for _, files := range [][]CarriedFile{plan.Files, plan.MergeableFiles} {
-		for index := range files {
-			root := p.groups.findRoot(files[index].File.Key)
-			if numbers[root] == 0 {
-				numbers[root] = len(numbers) + 1
-			}
-			files[index].Group = numbers[root]
+	for index, file := range plan.Files {
+		root := p.groups.findRoot(file.File.Key)
+		if numbers[root] == 0 {
+			numbers[root] = len(numbers) + 1
 		}
+		plan.Files[index].Group = numbers[root]
 	}
 }

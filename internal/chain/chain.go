@@ -67,9 +67,6 @@ type History interface {
 	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
 	// FindDirectory returns the path of a directory of commit that has key, or "" if there is none. commit is not oid.Zero.
 	FindDirectory(commit oid.ID, key filekey.Key) (string, error)
-	// ListDirectory returns the paths of the files directly in directory, which is "" for the root of commit.
-	// commit is not oid.Zero.
-	ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error)
 	// ListAttributeFiles returns the regular files named .gitattributes in the
 	// tree of commit, in path order. commit is not oid.Zero.
 	ListAttributeFiles(commit oid.ID) ([]Entry, error)

@@ -17,9 +17,6 @@ const MaxSidecarSize = 16 << 20
 // maxPackageKeyCount bounds listPackageKeys, whose memory is otherwise quadratic in the depth of a path.
 const maxPackageKeyCount = 16
 
-// guidSuffixes follow the path of an asset in the paths of the sidecars that can have its GUID.
-var guidSuffixes = []string{".meta", ".uid", ".import"}
-
 // emptyBlob is the id of every empty file, and so no evidence.
 var emptyBlob, _ = oid.Parse("e69de29bb2d1d6434b8b29ae775ad8c2e48c5391")
 
@@ -250,7 +247,7 @@ func listPackageKeys(name, directory string) []string {
 
 // cutGUIDSuffix returns the key of the asset that key is a sidecar of, and the suffix. For an asset, it is key and "".
 func cutGUIDSuffix(key filekey.Key) (asset filekey.Key, suffix string) {
-	if suffix = path.Ext(string(key)); slices.Contains(guidSuffixes, suffix) {
+	if suffix = path.Ext(string(key)); slices.Contains(filekey.SidecarSuffixes[:], suffix) {
 		return key[:len(key)-len(suffix)], suffix
 	}
 	return key, ""

@@ -277,12 +277,20 @@ func (d *memoryDriver) Lock(user, branch, path, baseID string) scenario.Outcome 
 	case !check.TipContainsHead || !check.BaseContainsHead:
 		return scenario.Outcome{Cause: string(chain.CauseBehind), Message: message}
 	}
+	for _, sidecar := range check.Sidecars {
+		switch message := fmt.Sprint(sidecar.Record); {
+		case sidecar.Record.Holder != "" && sidecar.Record.Holder != user:
+			return scenario.Outcome{Cause: string(chain.CauseHeld), Message: message}
+		case !sidecar.TipContainsHead || !sidecar.BaseContainsHead:
+			return scenario.Outcome{Cause: string(chain.CauseBehind), Message: message}
+		}
+	}
 	d.grantLock(check, user)
 	return scenario.Outcome{}
 }
 
 func (d *memoryDriver) Unlock(user, branch, path string) {
-	file := d.getFileID(branch, path)
+	file := d.checkLock(branch, path, "").File
 	if holder := d.ledger.records[file].Holder; holder != user {
 		d.t.Fatalf("holder of %s is %q; expected %q", path, holder, user)
 	}

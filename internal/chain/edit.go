@@ -8,7 +8,7 @@ import (
 
 // classifyEdit returns file, a change that is no carry, unless it is mergeable.
 func (e *evaluation) classifyEdit(step *step, file *pendingFile) (*pendingFile, error) {
-	e.readSet.add(file.chain.file)
+	e.requireRecords(file.chain)
 	switch isUnmergeable, err := file.chain.isUnmergeable(file.change.listSnapshots()...); {
 	case err != nil:
 		return nil, err
@@ -50,6 +50,9 @@ func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 	if err != nil || isAhead || step.isMerge {
 		return isAhead, err
 	}
+	if hasEdit, err := e.hasUnlinkedSidecarEdit(chain, parent); err != nil || hasEdit {
+		return hasEdit, err
+	}
 	// A create carries the delete first, if the trunk has no file to lose.
 	if parent.isAbsent() && chain.record.Head.Content.IsZero() {
 		trunk, err := e.readSnapshot(step.scope.TrunkTip, file.change.key, parent)
@@ -90,7 +93,7 @@ func (e *evaluation) isRebasedCarry(file *pendingFile) (bool, error) {
 // checkEdit appends a link for the edit of file, or records why it cannot.
 func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, err error) {
 	chain, change := file.chain, file.change
-	e.readSet.add(chain.file)
+	e.requireRecords(chain)
 	e.plan.ChangesUnmergeable = true
 	isLockWaived, err := e.isLockWaived(step, chain, change.parents[0])
 	if err != nil {
@@ -110,7 +113,15 @@ func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, 
 		}
 	}
 	chain.isLockWaived = isLockWaived
-	return true, e.appendEdit(step, chain, change)
+	isFirstLink := chain.record.Head.IsBase()
+	if err := e.appendEdit(step, chain, change); err != nil || !isFirstLink || e.push.Pusher == importPusher {
+		return true, err
+	}
+	// The sidecars of a file that was unmergeable before step have been so too.
+	if wasUnmergeable, err := chain.isUnmergeableByItself(change.parents[0]); err != nil || wasUnmergeable && !change.parents[0].isAbsent() {
+		return true, err
+	}
+	return true, e.linkEarlierSidecars(step, chain)
 }
 
 // findEditViolation returns the zero Violation if the pusher may append a link for file.
@@ -122,7 +133,7 @@ func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaiv
 	if isInherited, err := e.inheritsOffChainVersion(step, file); err != nil || isInherited {
 		return Violation{Cause: CauseBehind}, err
 	}
-	violation := findLockViolation(file.chain.record, e.push.Pusher, file.isOnHead, isLockWaived)
+	violation := findLockViolation(file.chain, e.push.Pusher, file.isOnHead, isLockWaived)
 	if violation.Cause != "" && violation.Cause != CauseNoLock {
 		return violation, nil
 	}
@@ -134,7 +145,7 @@ func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaiv
 		// Taking the lock would cure no content violation, so each is reported.
 		violation.Link = contentViolation.Link
 		return violation, nil
-	case contentViolation.Cause != "" || file.isMoved || file.chain.record.Holder != "" || e.isImport:
+	case contentViolation.Cause != "" || file.isMoved || file.chain.holder != "" || e.isImport:
 		return contentViolation, nil
 	default:
 		return file.chain.findCopyViolation(file.change.result)
@@ -166,7 +177,7 @@ func (c *fileChain) findCopyViolation(at snapshot) (Violation, error) {
 
 // isLockWaived reports whether an edit on top of firstParent needs no lock if nobody holds one.
 func (e *evaluation) isLockWaived(step *step, chain *fileChain, firstParent snapshot) (bool, error) {
-	if chain.isLockWaived || e.isImport {
+	if owner := e.chains[chain.getOwnerFile()]; chain.isLockWaived || e.isImport || owner != nil && owner.isLockWaived {
 		return true, nil
 	}
 	if firstParent.getContent().IsZero() {
@@ -178,17 +189,17 @@ func (e *evaluation) isLockWaived(step *step, chain *fileChain, firstParent snap
 }
 
 // findLockViolation returns the zero Violation if pusher may append a link.
-func findLockViolation(record Record, pusher string, isOnHead, isLockWaived bool) Violation {
+func findLockViolation(chain *fileChain, pusher string, isOnHead, isLockWaived bool) Violation {
 	var missing *Link
 	if !isOnHead {
-		missing = new(record.Head)
+		missing = new(chain.record.Head)
 	}
 	switch {
-	case record.Holder != "" && record.Holder != pusher:
-		return Violation{Cause: CauseHeld, Holder: record.Holder, Link: missing}
+	case chain.holder != "" && chain.holder != pusher:
+		return Violation{Cause: CauseHeld, Holder: chain.holder, Link: missing}
 	case !isOnHead:
 		return Violation{Cause: CauseBehind, Link: missing}
-	case record.Holder == "" && !isLockWaived:
+	case chain.holder == "" && !isLockWaived:
 		return Violation{Cause: CauseNoLock}
 	default:
 		return Violation{}

@@ -63,6 +63,9 @@ func (r Rules) PlanImport(push Push, assignments ...ScopePattern) (*ImportPlan, 
 	if err != nil {
 		return nil, err
 	}
+	if err := run.linkImportedSidecars(); err != nil {
+		return nil, err
+	}
 	return &ImportPlan{Plan: *run.buildPlan(), Forks: forks, Clashes: run.clashes, OverriddenPaths: run.overriddenPaths}, nil
 }
 
@@ -178,7 +181,7 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 	if err == nil && !isLanded {
 		isLanded, err = i.landsSuccessor(found.file, stored.record.Head)
 	}
-	if !isLanded || stored.record.Holder != "" {
+	if !isLanded || stored.holder != "" {
 		found.branches = append(found.branches, stored.record.Head.Branch)
 		i.overriddenPaths = append(i.overriddenPaths, found.path)
 		i.departures = append(i.departures, found)

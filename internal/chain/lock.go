@@ -8,67 +8,91 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// CheckLock answers a lock request or a status query. It returns no *Refusal:
-// the caller decides from the result.
+// CheckLock answers a lock request. The result is about the file whose record has the lock of query.Path, which for
+// a sidecar can be its owner. It returns no *Refusal: the caller decides from the result.
 func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
-	key := filekey.FromPath(query.Path)
-	tip, chain, err := r.openFile(FileID{query.Scope, key}, query.Tip)
-	if err != nil {
-		return LockCheck{}, err
+	check, err := r.CheckFile(query)
+	if err == nil && check.UsesOwnerLock {
+		query.Path = filekey.GetGroupPath(check.Record.Path)
+		check, err = r.CheckFile(query)
 	}
-	check := LockCheck{
-		File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true,
+	keys := filekey.ListGroupKeys(check.File.Key)
+	if err != nil || check.IsMergeable || keys[0] != check.File.Key {
+		return check, err
 	}
-	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
-	if check.TipContainsHead, err = r.canEditFrom(chain, tip); err != nil {
-		return LockCheck{}, err
-	}
-	if !query.Base.IsZero() {
-		base, err := r.readSnapshot(query.Base, key, tip)
+	for _, key := range keys[1:] {
+		query.Path = check.Record.Path + string(key[len(check.File.Key):])
+		sidecar, chain, err := r.checkHead(query, key)
 		if err != nil {
 			return LockCheck{}, err
 		}
-		if check.BaseContainsHead, err = r.canEditFrom(chain, base); err != nil {
-			return LockCheck{}, err
-		}
-		// The tip may be ahead of the head by text edits that the base lacks.
-		if check.TipContainsHead && tip.getContent() != chain.record.Head.Content && !base.hasSameContent(tip) {
-			check.BaseContainsHead = false
+		if chain.ownerKey != "" && (sidecar.HasRecord || !sidecar.TipContainsHead || !sidecar.BaseContainsHead) {
+			check.Sidecars = append(check.Sidecars, sidecar)
 		}
 	}
-	if !chain.isDormant {
-		return check, nil
+	return check, nil
+}
+
+// CheckFile is CheckLock for the chain of query.Path alone.
+func (r Rules) CheckFile(query LockQuery) (LockCheck, error) {
+	check, chain, err := r.checkHead(query, filekey.FromPath(query.Path))
+	if err != nil || !chain.isDormant && chain.ownerKey == "" || chain.record.Holder != "" {
+		return check, err
+	}
+	tip, err := r.readSnapshot(query.Tip, chain.file.Key)
+	if err != nil {
+		return check, err
+	}
+	if check.UsesOwnerLock, err = chain.hasUnmergeableOwner(tip); err != nil || check.UsesOwnerLock || !chain.isDormant {
+		return check, err
 	}
 	if check.IsUnmergeableOnTrunk, err = chain.isUnmergeable(); err != nil || check.IsUnmergeableOnTrunk {
 		return check, err
 	}
 	isUnmergeable, err := chain.isUnmergeable(tip)
 	isReservable := tip.getContent().IsZero() && chain.record.Head.Content.IsZero()
-	if err == nil && isReservable {
-		// A lock on an absent text sidecar would keep the carries of other branches from moving it with its asset.
-		var isSidecar bool
-		isSidecar, err = r.isTextSidecar(chain.file, query.Tip)
-		isReservable = !isSidecar
+	if err == nil && !isUnmergeable && isReservable && chain.ownerKey != "" {
+		// An absent sidecar is reserved with its absent owner. That of a script or a directory will be mergeable.
+		isReservable, err = r.isVacant(query.Tip, chain.ownerKey)
+		check.UsesOwnerLock = isReservable
 	}
 	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isReservable, !isUnmergeable && isReservable
 	return check, err
 }
 
-// isTextSidecar reports whether the absent file has one of guidSuffixes, is not in Git LFS, and has an owner at tip or in a link.
-func (r *Rules) isTextSidecar(file FileID, tip oid.ID) (bool, error) {
-	ownerKey, isSidecar := filekey.GetSidecarOwner(file.Key)
-	if _, suffix := cutGUIDSuffix(file.Key); suffix == "" || !isSidecar {
-		return false, nil
-	}
-	matcher, err := r.loadAttributes()
-	if err != nil || matcher.Lookup(file.Key).Merge == "=lfs" {
-		return false, err
-	}
-	owner, ownerChain, err := r.openFile(FileID{file.Scope, ownerKey}, tip)
+// checkHead sets the fields of a LockCheck that do not depend on whether the file with key is mergeable.
+func (r *Rules) checkHead(query LockQuery, key filekey.Key) (LockCheck, *fileChain, error) {
+	tip, chain, err := r.openFile(FileID{query.Scope, key}, query.Tip)
 	if err != nil {
-		return false, err
+		return LockCheck{}, nil, err
 	}
-	return ownerChain.storedLinkCount > 0 || !owner.getContent().IsZero(), nil
+	check := LockCheck{
+		File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true,
+	}
+	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
+	if check.TipContainsHead, err = r.canEditFrom(chain, tip); err != nil || query.Base.IsZero() {
+		return check, chain, err
+	}
+	base, err := r.readSnapshot(query.Base, key, tip)
+	if err != nil {
+		return LockCheck{}, nil, err
+	}
+	check.BaseContainsHead, err = r.canEditFrom(chain, base)
+	// The tip may be ahead of the head by text edits that the base lacks.
+	if check.TipContainsHead && tip.getContent() != chain.record.Head.Content && !base.hasSameContent(tip) {
+		check.BaseContainsHead = false
+	}
+	return check, chain, err
+}
+
+// isVacant reports whether commit has neither a file nor a directory with key.
+func (r *Rules) isVacant(commit oid.ID, key filekey.Key) (bool, error) {
+	at, err := r.readSnapshot(commit, key)
+	if err != nil || commit.IsZero() || !at.isAbsent() {
+		return at.isAbsent(), err
+	}
+	directory, err := r.History.FindDirectory(commit, key)
+	return directory == "", err
 }
 
 // GetPosition returns the index of the link that commit is at, or OffChain.

@@ -123,15 +123,6 @@ func (h *memoryHistory) FindDirectory(commit oid.ID, key filekey.Key) (string, e
 	return "", nil
 }
 
-func (h *memoryHistory) ListDirectory(commit oid.ID, directory filekey.Key) (paths []string, err error) {
-	for filePath := range h.commits[commit].tree {
-		if filekey.FromPath(path.Dir(filePath)) == filekey.Key(path.Clean(string(directory))) {
-			paths = append(paths, filePath)
-		}
-	}
-	return paths, nil
-}
-
 func (h *memoryHistory) ListAttributeFiles(commit oid.ID) (entries []chain.Entry, err error) {
 	tree := h.commits[commit].tree
 	for _, filePath := range slices.Sorted(maps.Keys(tree)) {

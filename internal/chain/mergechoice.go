@@ -10,7 +10,6 @@ import (
 // buildPlan applies the user's choices to each group of files, and lists what differs from Result.
 func (p *mergePlanner) buildPlan() (MergePlan, error) {
 	var plan MergePlan
-	var decidedSidecars []*mergedFile
 	for _, keys := range p.groups.partition(p.keys.values) {
 		group := make([]*mergedFile, len(keys))
 		for index, key := range keys {
@@ -19,14 +18,8 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		if conflict := p.chooseTargets(group); len(conflict.Paths) > 0 {
 			plan.Conflicts = append(plan.Conflicts, conflict)
 		}
-		sidecars, err := p.decideSidecars(group)
-		if err != nil {
-			return plan, err
-		}
-		decidedSidecars = append(decidedSidecars, sidecars...)
 	}
 	var revisions orderedSet[oid.ID]
-	sidecars := p.listSidecarsByOwner()
 	var listed orderedSet[filekey.Key]
 	for _, key := range p.keys.values {
 		file := p.files[key]
@@ -42,17 +35,6 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		}
 		if !revision.IsZero() {
 			revisions.add(revision)
-		}
-		if err := p.restoreIdentities(&plan, &listed, file, sidecars[key]); err != nil {
-			return plan, err
-		}
-		if err := p.addSidecars(&plan, &listed, file, sidecars[key]); err != nil {
-			return plan, err
-		}
-	}
-	for _, file := range decidedSidecars {
-		if listed.add(file.key) {
-			plan.Files = append(plan.Files, PlannedFile{file.path, file.target.commit})
 		}
 	}
 	plan.CarriedRevisions, plan.RenamedEdits = revisions.values, p.listRenamedEdits(&listed)
@@ -70,14 +52,13 @@ func (p *mergePlanner) listRenamedEdits(listed *orderedSet[filekey.Key]) (paths 
 }
 
 // isRenamedEdit reports a mergeable file that one side has edited and the other removed, without a conflict.
-// Git has then applied the edit to another path. It omits the sidecars that follow their owners.
+// Git has then applied the edit to another path.
 func (p *mergePlanner) isRenamedEdit(file *mergedFile) bool {
 	if !file.isMergeable || file.isChosen || p.isGitConflict[file.key] || p.isResolved[file.key] {
 		return false
 	}
-	_, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
-	isRemoved := file.result.at.isAbsent() && file.ours.at.isAbsent() != file.theirs.at.isAbsent()
-	return !isDecided && isRemoved && (p.findOwner(file) == nil || file.keepsConflict)
+	isChangedTwice := !file.ours.at.hasSameContent(file.base.at) && !file.theirs.at.hasSameContent(file.base.at)
+	return isChangedTwice && file.result.at.isAbsent() && file.ours.at.isAbsent() != file.theirs.at.isAbsent()
 }
 
 // chooseTargets sets the target of each file in group. If the group is in conflict, all of
@@ -88,7 +69,7 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 		return hasFile(func(file *mergedFile) bool { return isMember[file.key] })
 	}
 	for _, file := range group {
-		file.target, file.isChosen, file.isUndecided, file.keepsConflict = file.ordered.at, false, false, false
+		file.target, file.isChosen, file.isUndecided = file.ordered.at, false, false
 		if p.isOwnVersion(file) {
 			file.target = file.result.at
 		}

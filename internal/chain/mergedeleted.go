@@ -87,7 +87,11 @@ func (p *mergePlanner) isRemovedAsText(file *mergedFile) (bool, error) {
 		return false, err
 	}
 	// A side that has the removal from a squash has created the file again.
-	versions, err := p.listVersionsSinceBase(edited.at.commit, file.key)
+	commits, err := p.listCommits(edited.at.commit, func(commit oid.ID) (bool, error) { return p.History.IsAncestor(commit, p.query.Base) })
+	if err != nil {
+		return false, err
+	}
+	versions, err := p.readSnapshots(commits, file.key)
 	return err == nil && !slices.ContainsFunc(versions, snapshot.isAbsent), err
 }
 

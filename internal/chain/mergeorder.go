@@ -23,10 +23,6 @@ type mergePlanner struct {
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
 	isGitConflict, isRevertConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
-	// These are the caches of listVersionsSinceBase, listChangedConflicts and findRemovedGUIDs.
-	changesSinceBase map[oid.ID]map[filekey.Key][]oid.ID
-	changedConflicts map[oid.ID][]filekey.Key
-	isRemovedGUID    map[removedGUID]bool
 }
 
 // mergedFile is one file of a merge.
@@ -48,8 +44,6 @@ type mergedFile struct {
 	// target is the version after the user's choices. buildPlan sets these fields.
 	target                snapshot
 	isChosen, isUndecided bool
-	// keepsConflict reports a sidecar whose edit must not go with its deleted owner.
-	keepsConflict bool
 }
 
 func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
@@ -61,8 +55,7 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
 		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys), isRevertConflict: newKeySet(query.RevertConflictKeys),
-		isOmitted:        newKeySet(query.OmittedKeys),
-		changesSinceBase: map[oid.ID]map[filekey.Key][]oid.ID{}, changedConflicts: map[oid.ID][]filekey.Key{},
+		isOmitted: newKeySet(query.OmittedKeys),
 	}
 	for _, violation := range e.violations {
 		p.isRefused[filekey.FromPath(violation.Path)] = violation.Cause == CauseBehind
@@ -109,15 +102,13 @@ func (p *mergePlanner) orderFiles() error {
 	return nil
 }
 
-// listChangedKeys adds the files in which Result differs from a side. A cherry-pick
-// leaves alone what only Ours has changed, however much that is, except the owners of its sidecars.
+// listChangedKeys adds the files in which Result differs from a side, with the owners of such sidecars. A cherry-pick
+// leaves alone what only Ours has changed, however much that is.
 func (p *mergePlanner) listChangedKeys() error {
 	addKey := func(change Change) error {
 		key := filekey.FromPath(change.Path)
 		p.keys.add(key)
-		if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar && p.query.Kind == KindCherryPick {
-			p.keys.add(owner)
-		}
+		p.keys.add(filekey.GetGroupKey(key))
 		return nil
 	}
 	if err := p.History.Diff(p.query.Ours, p.query.Result, addKey); err != nil {

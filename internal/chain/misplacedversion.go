@@ -18,7 +18,7 @@ func (e *evaluation) findMisplacedVersion(step *step, file *pendingFile) (Violat
 	}
 	source, err := e.findSource(step.scope, LinkID{change.key, chain.record.Head.Index}, isAnySource,
 		func(source MoveMember) (bool, error) {
-			return e.isMisplacedFrom(step, source.LinkID, change.result, chain.record.Holder != "" || e.isImport)
+			return e.isMisplacedFrom(step, source.LinkID, change.result, chain.holder != "" || e.isImport)
 		})
 	if source == nil {
 		return Violation{}, err

@@ -33,7 +33,7 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 		{"destination that only the first file's revision deletes", deleteBetweenHeads, "h f", "h=v3 requested, f= requested"},
 		{"destination that only the second file's revision deletes", deleteBetweenHeads, "f h", "f= requested, h=v3 requested"},
 		{"file of a recreated sidecar", "commit A t.png=t0 t.png.meta=m0; commit A t.png=- t.png.meta=-;" +
-			"commit A t.png=t1 t.png.meta=m0; push alice A", "t.png.meta", "t.png.meta=m0 requested, t.png=t1 referenced"},
+			"commit A t.png=t1 t.png.meta=m0; push alice A", "t.png.meta", "t.png.meta=m0 requested, t.png=t1 sidecar"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			driver := runScript(t, strings.ReplaceAll("start e=e0; fork A;"+test.script, ";", "\n"))

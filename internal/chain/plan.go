@@ -64,7 +64,7 @@ type Plan struct {
 	// existing scope. A concurrent request that stores a base link of one of them, or retracts
 	// one of its links, must conflict with this push.
 	TrunkChanges []FileID
-	// PushedFiles lists the edited and carried files that have a record, without those
+	// PushedFiles lists the edited and carried files, and the owners of such sidecars, that have a record, without those
 	// that a merge only takes from the trunk. The push option "unlock" releases those that the pusher holds.
 	PushedFiles []FileID
 	// LandedEdits lists, by source, the paths of the heads that other users made on other branches and that the
@@ -104,7 +104,7 @@ type LockQuery struct {
 }
 
 // LockCheck answers a LockQuery. A lock is granted if IsMergeable is false,
-// Record.Holder is empty or the requester, and both commits contain the head.
+// and if for the file and each of Sidecars, Record.Holder is empty or the requester and both commits contain the head.
 type LockCheck struct {
 	File FileID
 	// Record is the stored record if HasRecord is set. Otherwise it is the
@@ -113,8 +113,12 @@ type LockCheck struct {
 	Record    Record
 	HasRecord bool
 	// IsMergeable is set for an existing file that needs no lock. An absent
-	// path is not mergeable, unless isTextSidecar selects it.
+	// path is not mergeable, unless it is the sidecar of a script or a directory.
 	IsMergeable bool
+	// UsesOwnerLock is set by CheckFile for a sidecar whose lock is that of its owner.
+	UsesOwnerLock bool
+	// Sidecars is set by CheckLock. It omits those that have no record and whose head both commits contain.
+	Sidecars []LockCheck
 	// CanBecomeMergeable is set for an absent path that a commit could create as a mergeable file.
 	CanBecomeMergeable bool
 	// IsUnmergeableOnTrunk is set if no record makes the file unmergeable, but the attributes or the

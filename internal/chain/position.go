@@ -12,8 +12,14 @@ import (
 // and anchors that the current request adds.
 type fileChain struct {
 	rules  *Rules
+	scope  Scope
 	file   FileID
 	record Record
+	// ownerKey is set for a sidecar that is not "-lockable". hasOwnerRecord reports that its owner has a record.
+	ownerKey       filekey.Key
+	hasOwnerRecord bool
+	// holder is record.Holder, or else the holder of the file with ownerKey.
+	holder string
 	// storedLinkCount is 0 if the Ledger has no record.
 	storedLinkCount int
 	// lastReadLink caches Ledger.GetLink. It is nil before the first read.

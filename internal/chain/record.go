@@ -9,9 +9,13 @@ import (
 // openChain reads the record of key. If it has none, or one that does not count,
 // the head is a base link with the content at the tip of the trunk, which known may provide.
 func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fileChain, error) {
-	chain := &fileChain{rules: r, file: FileID{scope.Name, key}}
+	chain := &fileChain{rules: r, scope: scope, file: FileID{scope.Name, key}}
 	record, hasRecord, err := r.Ledger.GetRecord(chain.file)
 	if err != nil {
+		return nil, err
+	}
+	chain.holder = record.Holder
+	if err := chain.readOwnerRecord(); err != nil {
 		return nil, err
 	}
 	if hasRecord {
@@ -47,7 +51,8 @@ func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fil
 }
 
 // isAlwaysCounted reports whether record makes its file unmergeable whatever the
-// trunk has: it has a holder, or a live edit and no "-lockable" attribute.
+// trunk has: it has a holder, or a live edit and no "-lockable" attribute. A sidecar without a lockable
+// attribute of its own has that of its owner.
 func (r *Rules) isAlwaysCounted(key filekey.Key, record Record) (bool, error) {
 	if record.Holder != "" || record.Head.IsBase() {
 		return record.Holder != "", nil
@@ -56,7 +61,11 @@ func (r *Rules) isAlwaysCounted(key filekey.Key, record Record) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return !matcher.Lookup(key).IsExempt(), nil
+	attributes := matcher.Lookup(key)
+	if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar && !attributes.IsExempt() && !attributes.IsLockable() {
+		attributes = matcher.Lookup(owner)
+	}
+	return !attributes.IsExempt(), nil
 }
 
 // noteMergeableTrunkChange handles a trunk that changes a dormant file without

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
 )
 
 // retraction is the set of links that one Retract voids.
@@ -20,8 +19,10 @@ type retraction struct {
 	// partnerPaths has, for a file that is only the other half of a move, the path of the first half.
 	partnerPaths map[filekey.Key]string
 	visitedMoves map[*Move]bool
-	// sidecars caches listSidecars by revision.
-	sidecars map[oid.ID]map[filekey.Key][]Change
+	// isSelectable reports whether the request allows a link to be voided because it builds on a selected one.
+	isSelectable func(filekey.Key, Link) bool
+	// laterLinks has, by file, the other links of its group that build on a selected one.
+	laterLinks map[filekey.Key][]keyedLink
 	// moveGroups joins the files whose selected links are halves of one move.
 	moveGroups disjointSets[filekey.Key]
 	// trunkPositions caches locateTrunk.
@@ -37,8 +38,11 @@ func (r Rules) EvaluateRetract(retract Retract) ([]FileUpdate, error) {
 	if err != nil {
 		return nil, err
 	}
+	isTargetGroup := map[filekey.Key]bool{}
+	run.isSelectable = func(key filekey.Key, _ Link) bool { return isTargetGroup[filekey.GetGroupKey(key)] }
 	for _, target := range retract.Targets {
-		if err := run.selectLinks(target); err != nil {
+		isTargetGroup[filekey.GetGroupKey(target.Key)] = true
+		if err := run.selectGroupLinks(target); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +59,7 @@ func (r Rules) newRetraction(scopeName string) (*retraction, error) {
 		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
 		partnerPaths: map[filekey.Key]string{}, visitedMoves: map[*Move]bool{},
 		moveGroups: disjointSets[filekey.Key]{}, trunkPositions: map[filekey.Key]int{},
-		sidecars: map[oid.ID]map[filekey.Key][]Change{},
+		laterLinks: map[filekey.Key][]keyedLink{},
 	}, err
 }
 
@@ -110,13 +114,13 @@ func (r *retraction) addLink(link LinkID) {
 	}
 }
 
-// addOtherHalves adds the other links of the move of voided, and the links that its revision gave the file's sidecars.
+// addOtherHalves adds the other links of the move of voided, and the links of its group that depend on it.
 func (r *retraction) addOtherHalves(voided LinkID) error {
 	chain, link, err := r.readLink(r.scope.Name, voided)
 	if err != nil {
 		return err
 	}
-	partners, err := r.listSidecarLinks(voided.Key, link)
+	partners, err := r.listDependentLinks(chain, link)
 	if err != nil {
 		return err
 	}
@@ -148,50 +152,6 @@ func (r *retraction) addOtherHalves(voided LinkID) error {
 	return nil
 }
 
-// listSidecarLinks returns the live links that the revision of link appended to the sidecars of key, unless the trunk
-// has them. A sidecar that has landed alone does not keep its file from being retracted.
-func (r *retraction) listSidecarLinks(key filekey.Key, link Link) ([]LinkID, error) {
-	sidecars, err := r.listSidecars(link)
-	if err != nil {
-		return nil, err
-	}
-	var links []LinkID
-	for _, change := range sidecars[key] {
-		chain, trunkPosition, err := r.locateTrunk(filekey.FromPath(change.Path))
-		if err != nil {
-			return nil, err
-		}
-		floor := max(trunkPosition, chain.record.Head.BaseIndex)
-		index, err := chain.findLinkAbove(floor, snapshot{entries: []Entry{{Blob: change.NewBlob}}}, link.Revision)
-		if err != nil {
-			return nil, err
-		}
-		if index != OffChain {
-			links = append(links, LinkID{chain.file.Key, index})
-		}
-	}
-	return links, nil
-}
-
-// listSidecars returns the sidecars that the revision of link changed, by the key of their file.
-func (r *retraction) listSidecars(link Link) (map[filekey.Key][]Change, error) {
-	if sidecars, isCached := r.sidecars[link.Revision]; isCached {
-		return sidecars, nil
-	}
-	parent, err := r.findLinkParent(link)
-	if err != nil {
-		return nil, err
-	}
-	sidecars := map[filekey.Key][]Change{}
-	r.sidecars[link.Revision] = sidecars
-	return sidecars, r.History.Diff(parent, link.Revision, func(change Change) error {
-		if owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path)); isSidecar {
-			sidecars[owner] = append(sidecars[owner], change)
-		}
-		return nil
-	})
-}
-
 // locateTrunk returns the chain of key, and the trunk's position in it.
 func (r *retraction) locateTrunk(key filekey.Key) (*fileChain, int, error) {
 	if position, isCached := r.trunkPositions[key]; isCached {
@@ -220,11 +180,14 @@ func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, er
 	if err != nil {
 		return FileUpdate{}, err
 	}
-	violation := findRetractViolation(retract, chain.record.Holder, links, trunkPosition)
+	violation := findRetractViolation(retract, chain.holder, links, trunkPosition)
 	for index, link := range slices.Backward(links) {
 		if violation.Cause == "" && !r.links.contains(LinkID{key, link.Index}) {
 			violation = Violation{Cause: CauseSplitsMove, Link: &links[index]}
 		}
+	}
+	if later := r.findKeptLaterLink(key); violation.Cause == "" && later != nil {
+		violation = Violation{Cause: CauseBuiltUpon, Link: later}
 	}
 	if violation.Cause != "" {
 		violation.Path, violation.OtherPath = chain.record.Path, r.partnerPaths[key]

@@ -261,7 +261,11 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	if err := e.checkClash(step, chain, change); err != nil {
 		return err
 	}
-	if step.appliesRule {
+	isSkipped, err := e.isLinkedWithOwner(step, chain, change)
+	if err != nil {
+		return err
+	}
+	if step.appliesRule && !isSkipped {
 		file, err := e.classifyChange(step, chain, change)
 		if err != nil {
 			return err
@@ -308,7 +312,7 @@ func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange
 
 // noteChangedFile counts a file as pushed, unless a merge or a whole update only takes it from the trunk.
 func (e *evaluation) noteChangedFile(step *step, chain *fileChain, change fileChange) error {
-	if step.isMerge && chain.storedLinkCount > 0 {
+	if step.isMerge && (chain.storedLinkCount > 0 || chain.hasOwnerRecord) {
 		trunk, err := e.readSnapshot(step.scope.TrunkTip, change.key, change.parents...)
 		if err != nil || trunk.hasSameContent(change.result) {
 			return err
@@ -329,5 +333,8 @@ func (e *evaluation) noteChangedFile(step *step, chain *fileChain, change fileCh
 func (e *evaluation) notePushedFile(chain *fileChain) {
 	if chain.storedLinkCount > 0 {
 		e.pushedFiles.add(chain.file)
+	}
+	if chain.hasOwnerRecord {
+		e.pushedFiles.add(chain.getOwnerFile())
 	}
 }

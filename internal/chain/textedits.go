@@ -65,12 +65,20 @@ func (e *evaluation) isAheadOfBase(chain *fileChain, at snapshot) (bool, error) 
 	return len(forkPoints) > 0 && !isAnyBehind, err
 }
 
-// canEditFrom is containsHead, extended by isAheadOfBase.
+// canEditFrom is containsHead, extended by isAheadOfHead.
 func (r Rules) canEditFrom(chain *fileChain, at snapshot) (bool, error) {
 	if containsHead, err := chain.containsHead(at); err != nil || containsHead || !chain.record.Head.IsBase() {
 		return containsHead, err
 	}
-	return newEvaluation(r, Push{}).isAheadOfBase(chain, at)
+	return newEvaluation(r, Push{}).isAheadOfHead(chain, at)
+}
+
+// isAheadOfHead reports whether at lacks no link, although it has an edit from a time when the file needed no lock.
+func (e *evaluation) isAheadOfHead(chain *fileChain, at snapshot) (bool, error) {
+	if isAhead, err := e.isAheadOfBase(chain, at); err != nil || isAhead {
+		return isAhead, err
+	}
+	return e.hasUnlinkedSidecarEdit(chain, at)
 }
 
 // checkLastLockedEdit refuses a merge that replaces the last link of a file that has since become "-lockable" with a

@@ -119,44 +119,6 @@ func TestKnownIssueResendOmitsAPushThatUndidAnotherClonesRemoval(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSidecarIsAtBothPathsWhenAMergeLosesTheCarryOfAMoveBack(t *testing.T) {
-	t.Parallel()
-	const moved = "Maps/Moved.umap"
-	for _, name := range []string{"edited in the merge", "no GUID"} {
-		t.Run(name, func(t *testing.T) {
-			s, alice, bob := joinWithSettings(t)
-			if name == "no GUID" {
-				alice.CommitFile(harborMeta, seededNotes)
-				alice.runCausal("submit")
-				bob.RunGit("pull")
-			}
-			bob.RunGit("switch", "-c", "lighting")
-			bob.submitTextFile("first.txt")
-			alice.Run("sh", "-c", "git causal lock "+harbor+" && "+formatMoveWithSidecar(harbor, moved)+" && git causal submit")
-			alice.Run("sh", "-c", "git switch -c props && git causal lock "+moved+" && "+formatMoveWithSidecar(moved, harbor)+" && git causal submit")
-			bob.runCausal("lock", "--take", harbor)
-			bob.CommitFile(notes, "second notes")
-			bob.runCausal("merge", "main")
-			require.Equal(t, harborMeta, bob.RunGit("ls-files", "*.meta"))
-			if name == "edited in the merge" {
-				bob.writeSettings(1, 512)
-				bob.RunGit("commit", "--all", "--amend", "--no-edit")
-			}
-			settings := bob.ReadFile(harborMeta)
-
-			bob.runCausal("unlock", harbor)
-			output := bob.runCausal("submit")
-
-			testcluster.FailIfFixed(t, !bob.isTracked(harborMeta), output)
-			require.Equal(t, harborMeta+"\n"+moved+"\n"+moved+".meta", bob.RunGit("ls-files", harbor+"*", moved+"*"))
-			s.expectPushed("lighting", harborMeta, settings)
-			bob.RunGit("mv", "--force", harborMeta, moved+".meta")
-			bob.runCausal("submit", "-m", "Move the sidecar")
-			s.expectPushed("lighting", moved+".meta", settings)
-		})
-	}
-}
-
 func TestKnownIssueSubmitWithoutReflogsOfOtherUsersCommitsSucceedsBeforeTheirPushDiverges(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
@@ -227,30 +189,4 @@ func TestKnownIssueSubmitLeavesANewFileInARenamedDirectoryThatHadOneFile(t *test
 	bob.RunGit("mv", "Docs/new.txt", "Manual")
 	bob.runCausal("submit", "-m", "Move the file")
 	s.expectPushed("main", "Manual/new.txt", "new\n")
-}
-
-func TestKnownIssueMergeDropsTheRevertOfASettingThatCameWithACarriedMove(t *testing.T) {
-	s, _, bob := joinWithSettings(t)
-	alice, carol := s.joinWithClone("alice", "a"), s.joinWithClone("carol", "a")
-	reverted, revived := formatSettings(harborGUID, 0, 1024), formatSettings(harborGUID, 0, 32)
-	bob.RunGit("switch", "-c", "props")
-	bob.writeSettings(0, 32)
-	bob.edit(harbor, "harbor by bob")
-	carol.RunGit("switch", "-c", "layout")
-	carol.runCausal("lock", "--sync", harbor)
-	carol.moveWithSidecar(harbor, bay)
-	carol.submitFiles(map[string]string{bay: "harbor by carol"})
-	alice.runCausal("lock", "--take", harbor)
-	alice.runCausal("lock", bay)
-	alice.expectFile(bayMeta, revived)
-	alice.submitFiles(map[string]string{bay: "harbor by alice", bayMeta: reverted})
-
-	output := alice.runWronglyAccepted("causal", "merge", "props")
-
-	testcluster.FailIfFixed(t, alice.ReadFile(bayMeta) == reverted, output)
-	alice.expectFile(bayMeta, revived)
-	alice.CommitFile(bayMeta, reverted)
-	alice.runCausal("submit")
-	s.expectPushed("main", bayMeta, reverted)
-	s.expectPushed("main", bay, "harbor by alice")
 }

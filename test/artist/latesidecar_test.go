@@ -28,6 +28,7 @@ func pushMoveWithoutSidecar(t *testing.T, destination string) (alice, bob artist
 }
 
 func pushSidecarMove(user artist, destination string) {
+	user.runCausal("lock", docks, destination)
 	user.RunGit("mv", "--force", docks+".meta", destination+".meta")
 	user.runCausal("submit", "-m", "Move the sidecar")
 }
@@ -68,29 +69,13 @@ func TestCarryTakesASidecarReplacedInALaterCommit(t *testing.T) {
 	expectPublishedSidecarMove(t, bob, harbor)
 }
 
-func TestCarryMovesASidecarWhoseMoveIsNotPushed(t *testing.T) {
-	alice, bob := pushMoveWithoutSidecar(t, pier)
-	bob.runCausal("lock", "--take", docks)
-	bob.runCausal("unlock", docks, pier)
-	bob.expectFile(docks+".meta", lateMeta)
-	bob.expectAbsent(pier + ".meta")
-
-	expectPublishedSidecarMove(t, bob, pier)
-
-	pushSidecarMove(alice, pier)
-	bob.runCausal("merge", "props")
-	bob.runCausal("submit")
-	bob.expectFile(pier+".meta", lateMeta)
-	bob.expectAbsent(docks + ".meta")
-}
-
 func TestCarryTakesASidecarCreatedInALaterCommit(t *testing.T) {
 	t.Parallel()
 	const lamp = "Lamps/Lamp.uasset"
 	for name, continueBranch := range map[string]func(alice artist){
-		"before an edit of the sidecar": func(alice artist) {
-			alice.CommitFile(lamp+".meta", lateMeta+"scale: 2\n")
-			alice.runCausal("submit")
+		"before edits of the sidecar": func(alice artist) {
+			alice.edit(lamp+".meta", lateMeta+"scale: 2\n")
+			alice.edit(lamp+".meta", lateMeta)
 		},
 		"on the trunk": func(alice artist) { alice.RunGit("push", "origin", "props:main", ":props") },
 	} {
@@ -117,8 +102,8 @@ func TestCarryTakesASidecarCreatedInALaterCommit(t *testing.T) {
 
 func TestCarryTakesASidecarDeletedInALaterCommit(t *testing.T) {
 	alice, bob := pushMoveWithoutSidecar(t, pier)
-	alice.runCausal("lock", harbor)
 	for _, path := range []string{harbor, harborMeta} {
+		alice.runCausal("lock", path)
 		alice.RunGit("rm", "--quiet", path)
 		alice.runCausal("submit", "-m", "Delete "+path)
 	}

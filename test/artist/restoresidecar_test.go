@@ -7,6 +7,7 @@ func TestRestoreFindsTheSidecarOfARetractedVersion(t *testing.T) {
 	alice.WriteFile(port, "port v1")
 	alice.WriteFile(port+".meta", treeSidecar)
 	alice.runCausal("submit", "-m", "Add the port")
+	alice.runCausal("lock", port)
 	alice.RunGit("rm", port+".meta")
 	alice.runCausal("submit", "-m", "Remove the sidecar, as a conflict with a delete does")
 	revision := alice.GetRevision("HEAD")

@@ -19,7 +19,7 @@
 // A CHANGE is PATH=CONTENT. The content "-" deletes, "" is empty, and
 // "conflict" is an unresolved conflict between LFS pointers. "redirector:NAME" is an
 // Unreal package that redirects to NAME.umap. Paths that end in
-// ".txt" or ".gitattributes" are stored as they are, as text unless the content
+// ".txt", ".import" or ".gitattributes" are stored as they are, as text unless the content
 // starts with "binary". All other files are stored in LFS. PATH*=CONTENT makes
 // the file executable, and PATH@=TARGET makes it a symbolic link.
 //
@@ -49,6 +49,7 @@ import (
 	"embed"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,7 +99,7 @@ type Change struct {
 
 // IsInLFS reports whether the file is stored as an LFS pointer.
 func (c Change) IsInLFS() bool {
-	return !c.IsSymlink && c.Content != "" && !strings.HasSuffix(c.Path, ".txt") && !strings.HasSuffix(c.Path, ".gitattributes")
+	return !c.IsSymlink && c.Content != "" && !slices.Contains([]string{".txt", ".import", ".gitattributes"}, path.Ext(c.Path))
 }
 
 // GetRedirectorTarget returns the package that the content "redirector:NAME" names, or "" for other content.

@@ -182,7 +182,6 @@ func renderRescueSummary(w *textWriter, result artist.RescueResult) {
 }
 
 // listRescuedPaths omits the sidecars of the selected files, which go with those.
-// Naming a text sidecar that the pushed branch lacks would lock it.
 func listRescuedPaths(result artist.RescueResult, isSelected func(artist.RescuedFile) bool) []string {
 	var paths []string
 	isListed := map[filekey.Key]bool{}

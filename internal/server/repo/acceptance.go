@@ -39,7 +39,7 @@ func (l ledger) FindAcceptance(commit oid.ID) (isAccepted bool, candidates []cha
 func (s *session) writeNewScopes(plan *chain.Plan) {
 	for _, scope := range plan.NewScopes {
 		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{
-			Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base, RecordsMoves: true,
+			Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base, RecordsMoves: true, GroupsSidecars: true,
 			IsIndexed: scope.Name != chain.DefaultScope && len(plan.NewCommits) <= maxIndexedCommitCount,
 		})
 	}

@@ -41,19 +41,6 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 		if parent := cmp.Or(origin.base, origin.tip); !parent.IsZero() {
 			reply.Revision = parent.String()
 		}
-		for _, file := range plan.MergeableFiles {
-			link := api.Link{
-				Path: file.Path, Revision: file.Link.Revision.String(), Author: file.Link.Author, Branch: file.Link.Branch,
-			}
-			sidecar := api.CarriedFile{
-				Link: link, Reason: api.CarryReason(file.Reason), RequestedPath: body.Paths[file.RequestIndex],
-				Group: file.Group,
-			}
-			if !file.BaseRevision.IsZero() {
-				sidecar.BaseRevision = file.BaseRevision.String()
-			}
-			reply.MergeableFiles = append(reply.MergeableFiles, sidecar)
-		}
 		for _, index := range plan.MergeableReferences {
 			reply.MergeableReferences = append(reply.MergeableReferences, body.References[index])
 		}

@@ -53,10 +53,11 @@ func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error
 		return api.Chain{}, err
 	}
 	file, exists := id.Record().Get(s.reader)
+	lock := s.renderShownLock(s.findLockRecord(id))
 	if !exists {
-		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}}, nil
+		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}, Lock: lock}, nil
 	}
-	reply := api.Chain{Path: file.Path, Scope: id.Scope, Links: []api.Link{}, Base: file.Head.Render(), Lock: s.renderShownLock(id, file)}
+	reply := api.Chain{Path: file.Path, Scope: id.Scope, Links: []api.Link{}, Base: file.Head.Render(), Lock: lock}
 	for link := range id.Links().Scan(s.view) {
 		if link.Index == 0 {
 			reply.Base = link.Render()
@@ -180,8 +181,7 @@ func (s *session) explainViolations(err error) error {
 				return err
 			}
 		}
-		id := s.getFileID(refusedFile)
-		file, _ := id.Record().Get(s.reader)
+		id, file := s.findLockRecord(s.getFileID(refusedFile))
 		files[index] = explain.RefuseViolation(violation, link, file.RenderLock(id.Scope))
 	}
 	return explain.CombineFiles(files, "Nothing was changed.")

@@ -112,13 +112,6 @@ func (h *history) FindDirectory(commit oid.ID, key filekey.Key) (string, error) 
 	return "", err
 }
 
-func (h *history) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
-	if err := h.ensureObjects(commit); err != nil {
-		return nil, err
-	}
-	return h.git.ListDirectory(commit, directory)
-}
-
 func (h *history) ListAttributeFiles(commit oid.ID) ([]chain.Entry, error) {
 	if err := h.ensureObjects(commit); err != nil {
 		return nil, err

@@ -249,7 +249,7 @@ func (s *session) writeFileUpdate(update chain.FileUpdate) {
 	}
 	file.Path, file.LinkCount, file.HasMoves = update.Record.Path, update.Record.LinkCount, update.Record.HasMoves
 	file.Head = state.Link{Link: update.Record.Head, Path: update.Record.Path}
-	id.Record().Put(s.txn, file)
+	s.writeRecord(id, file)
 }
 
 // startChain makes the base link of check, which is not stored yet, the head of file.

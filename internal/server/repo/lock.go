@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/base32"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -187,7 +188,11 @@ func (w *workingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 // findRefusal returns nil if the file can be locked. holder replaces that of check.
 func (w *workingCopy) findRefusal(check *chain.LockCheck, holder string, now time.Time) (*api.Refusal, error) {
 	if w.isGrantable(*check, holder, now) {
-		return w.checkLockPath(*check)
+		sidecar := w.findBlockingSidecar(check)
+		if sidecar == nil {
+			return w.checkLockPath(*check)
+		}
+		check = sidecar
 	}
 	if !w.isCurrent() {
 		return nil, errNeedsCurrentView
@@ -201,7 +206,7 @@ func (w *workingCopy) findRefusal(check *chain.LockCheck, holder string, now tim
 
 // lockFiles adds the locks that it creates to grant.
 func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant *proposedGrant, proposerName string) (api.LockList, error) {
-	const keysPerFile = 2 // The record and the queue.
+	const keysPerFile = 3 // The record, the queue and the SidecarChange.
 	w.txn.ExpectKeys(keysPerFile * len(checks.paths))
 	now := time.Now()
 	selected, err := w.selectGrantable(checks, body, now)
@@ -269,6 +274,12 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *pro
 	if !check.IsUnmergeableOnTrunk {
 		w.requireFile(id)
 	}
+	// A concurrent grant can make the owner of a sidecar unmergeable, and then includes the sidecar.
+	if owner, isSidecar := getOwnerID(id); isSidecar {
+		owner.Record().Require(w.txn)
+	} else {
+		id.SidecarChange().Require(w.txn)
+	}
 	// Creating a mergeable file writes no record. On the trunk, the marker in requireFile reveals it.
 	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
@@ -287,7 +298,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *pro
 			ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch,
 			Time: now.Truncate(time.Second), WorkingCopy: w.request.Sender.WorkingCopy,
 		}
-		record.Put(w.txn, file)
+		w.writeRecord(id, file)
 	}
 	w.leaveQueue(id, now)
 	lock := *file.RenderLock(w.scope)
@@ -344,14 +355,21 @@ func (s *Service) CheckFiles(ctx context.Context, request Request, body api.Chec
 
 func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
 	check, err := w.checkFile(path)
+	isGroupBehind := slices.ContainsFunc(check.Sidecars, w.isBehind) || w.isBehind(check)
+	lockID := w.getFileID(check.File)
+	if err == nil && check.File.Key != filekey.FromPath(path) {
+		check, err = w.runCheck(w.rules.CheckFile, path)
+	}
 	status := api.FileStatus{Path: check.Record.Path, IsMergeable: check.IsMergeable}
 	if err != nil || check.IsMergeable {
 		return status, err
 	}
 	status.IsBranchBehind, status.IsBaseBehind = !check.TipContainsHead, w.isBaseBehind(check)
+	status.IsGroupBehind = isGroupBehind
+	if file, exists := lockID.Record().Get(w.reader); exists {
+		status.Lock = w.renderShownLock(lockID, file)
+	}
 	if check.HasRecord {
-		file, _ := w.getFileID(check.File).Record().Get(w.reader)
-		status.Lock = w.renderShownLock(w.getFileID(check.File), file)
 		status.RetractedLinks = w.listRetractedLinks(check.File, check.Record)
 	}
 	status.Head, err = w.renderHead(check)

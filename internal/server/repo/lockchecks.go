@@ -1,6 +1,10 @@
 package repo
 
-import "causal.example/causal/internal/chain"
+import (
+	"slices"
+
+	"causal.example/causal/internal/chain"
+)
 
 // A lock request is evaluated again after a conflict or a barrier. Then only the files that changed get a new check.
 // A grant from the earlier view would commit if its read set were unchanged, whatever else has changed since.
@@ -30,8 +34,12 @@ func (s *session) isReusable(earlier *versionedCheck, scopeVersion uint64) bool 
 	if !earlier.TipContainsHead || !earlier.BaseContainsHead || earlier.IsMergeable || earlier.CanBecomeMergeable {
 		return false
 	}
+	lacksHead := func(sidecar chain.LockCheck) bool { return !sidecar.TipContainsHead || !sidecar.BaseContainsHead }
 	id := s.getFileID(earlier.File)
-	version := max(scopeVersion, id.Record().GetVersion(s.reader))
+	if _, isSidecar := getOwnerID(id); isSidecar || slices.ContainsFunc(earlier.Sidecars, lacksHead) {
+		return false
+	}
+	version := max(scopeVersion, id.Record().GetVersion(s.reader), id.SidecarChange().GetVersion(s.reader))
 	if !earlier.IsUnmergeableOnTrunk {
 		version = max(version, s.keys.TrunkChange(id.Scope, id.Key).GetVersion(s.reader))
 	}

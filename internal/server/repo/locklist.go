@@ -79,8 +79,10 @@ func (s *session) omitWithdrawableLocks(files iter.Seq[*state.VersionedFile]) it
 
 func (s *session) filterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*state.VersionedFile] {
 	prefix := filekey.FromPath(strings.TrimLeft(filter.Prefix, `/\`))
+	// The path of a sidecar also selects the lock of its owner, which is a prefix of it.
+	groupKey := filekey.GetGroupKey(key)
 	isSelected := func(file *state.VersionedFile) bool {
-		return (filter.Scope == "" || file.Scope == filter.Scope) && (key == "" || file.Key == key) &&
+		return (filter.Scope == "" || file.Scope == filter.Scope) && (key == "" || file.Key == key || file.Key == groupKey) &&
 			(filter.Owner == "" || file.Lock.Holder == filter.Owner) && strings.HasPrefix(string(file.Key), string(prefix))
 	}
 	return func(yield func(*state.VersionedFile) bool) {
@@ -95,7 +97,7 @@ func (s *session) filterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*
 			if filter.Scope != "" && scope.Name != filter.Scope {
 				continue
 			}
-			for file := range s.view.ScanLocks(s.request.Repository, scope.Name, cmp.Or(key, prefix)) {
+			for file := range s.view.ScanLocks(s.request.Repository, scope.Name, cmp.Or(groupKey, prefix)) {
 				if isSelected(file) && !yield(file) {
 					return
 				}

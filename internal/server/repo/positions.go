@@ -99,7 +99,7 @@ func (s *session) renderPreviewViolation(id chain.FileID, violation chain.Violat
 			return nil, err
 		}
 	}
-	record, _ := s.getFileID(id).Record().Get(s.reader)
+	_, record := s.findLockRecord(s.getFileID(id))
 	return explain.RefuseViolation(violation, link, record.RenderLock(id.Scope)), nil
 }
 

@@ -48,7 +48,7 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 		}
 		now := time.Now()
 		for index, path := range paths {
-			files[index] = state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)}
+			files[index], _ = current.findLockRecord(state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)})
 			if body.Leave {
 				current.leaveQueue(files[index], now)
 			}

@@ -157,7 +157,11 @@ func newPathSelection(paths []string) (pathSelection, error) {
 	return selection, nil
 }
 
+// containsKey reports whether p has a file of the group of key, or one of its directories.
 func (p pathSelection) containsKey(key filekey.Key) bool {
+	if slices.ContainsFunc(filekey.ListGroupKeys(key), func(member filekey.Key) bool { return p[member] }) {
+		return true
+	}
 	for end := len(key); end > 0; end = strings.LastIndexByte(string(key[:end]), '/') {
 		if p[key[:end]] {
 			return true

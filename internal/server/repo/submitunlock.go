@@ -32,9 +32,9 @@ func (u *submit) unlockLandedSubmit(objects *history) error {
 			return err
 		}
 		for path := range changeCounts {
-			file := chain.FileID{Scope: branch.Scope, Key: filekey.FromPath(path)}
-			if objects.getFileID(file).Record().GetVersion(objects.view) <= landedVersion {
-				files = append(files, file)
+			id, _ := objects.findLockRecord(objects.getFileID(chain.FileID{Scope: branch.Scope, Key: filekey.FromPath(path)}))
+			if max(id.Record().GetVersion(objects.view), id.SidecarChange().GetVersion(objects.view)) <= landedVersion {
+				files = append(files, chain.FileID{Scope: id.Scope, Key: id.Key})
 			}
 		}
 	}

@@ -84,7 +84,7 @@ func (s *session) checkCandidates(candidates map[state.FileID]struct{}) (heads [
 		}
 		heads = append(heads, UnlandedHead{
 			Scope: id.Scope, Trunk: state.GetBranchName(scope.Trunk), Key: id.Key,
-			Head: file.Head.Render(), Lock: s.renderShownLock(id, file),
+			Head: file.Head.Render(), Lock: s.renderShownLock(s.findLockRecord(id)),
 		})
 	}
 	return heads, nil

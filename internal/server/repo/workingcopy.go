@@ -119,17 +119,34 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 	return base, err
 }
 
+// checkFile returns the check of the file that has the lock of cleanPath.
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
+	return w.runCheck(w.rules.CheckLock, cleanPath)
+}
+
+func (w *workingCopy) runCheck(checkQuery func(chain.LockQuery) (chain.LockCheck, error), cleanPath string) (chain.LockCheck, error) {
 	// Matching one path against .gitattributes can take long, and reads no object.
 	if err := w.ctx.Err(); err != nil {
 		return chain.LockCheck{}, err
 	}
-	check, err := w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
-	// A working copy at the tip of its private branch asks from that branch.
+	check, err := checkQuery(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	w.applyPrivateTip(&check)
+	for index := range check.Sidecars {
+		w.applyPrivateTip(&check.Sidecars[index])
+	}
+	return check, err
+}
+
+// applyPrivateTip lets a working copy at the tip of its private branch ask from that branch.
+func (w *workingCopy) applyPrivateTip(check *chain.LockCheck) {
 	if !check.TipContainsHead && check.BaseContainsHead && !w.base.IsZero() {
 		check.TipContainsHead = w.isPrivateTip(w.base, w.scope)
 	}
-	return check, err
+}
+
+// isBehind reports whether the branch or the working copy lacks the head.
+func (w *workingCopy) isBehind(check chain.LockCheck) bool {
+	return !check.TipContainsHead || w.isBaseBehind(check)
 }
 
 // isBaseBehind reports whether the working copy lacks the head. Without a base

@@ -2,7 +2,6 @@ package gitstore
 
 import (
 	"slices"
-	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
@@ -36,38 +35,6 @@ func (r *Reader) FindFiles(commit oid.ID, key filekey.Key) ([]File, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree }), nil
-}
-
-// ListDirectory returns the paths of the blobs directly in each spelling of directory, which is "" for the root.
-func (r *Reader) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
-	root, err := r.GetTree(commit)
-	trees := []File{{Entry: Entry{Mode: object.ModeTree, ID: root}}}
-	if err == nil && directory != "" {
-		trees, err = r.FindEntries(commit, directory)
-	}
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, tree := range trees {
-		if tree.Mode != object.ModeTree {
-			continue
-		}
-		content, err := r.readTree(tree.ID)
-		if err != nil {
-			return nil, err
-		}
-		err = object.VisitTreeEntries(content, func(entry object.TreeEntry) error {
-			if entry.Mode.IsBlob() {
-				paths = append(paths, strings.TrimPrefix(tree.Path+"/"+string(entry.Name), "/"))
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, newCorruptionError(tree.ID, err)
-		}
-	}
-	return paths, nil
 }
 
 // FindEntry returns the file or subtree of commit at exactly this path, or the zero Entry.

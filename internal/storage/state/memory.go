@@ -127,7 +127,8 @@ func (m *memoryIndex) replaceLock(key string, file *VersionedFile) {
 	if file == nil {
 		change = m.locksByKey.Delete
 	}
-	if previous, wasHeld := change(treeEntry[VersionedFile]{key, file}); wasHeld {
+	// The migration of a sidecar's lock gives its id to the owner, whose key precedes that of the sidecar.
+	if previous, wasHeld := change(treeEntry[VersionedFile]{key, file}); wasHeld && findInTree(m.locksByID, previous.value.Lock.ID) == previous.value {
 		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})
 	}
 	if file != nil {

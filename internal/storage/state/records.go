@@ -52,6 +52,8 @@ type Scope struct {
 	IsIndexed bool `cbor:"6,keyasint,omitempty"`
 	// RecordsMoves is false until the moves among the links of state formats 1 and 2 are stored.
 	RecordsMoves bool `cbor:"7,keyasint,omitempty"`
+	// GroupsSidecars is false until the sidecars of state formats up to 4 have their links, and no locks of their own.
+	GroupsSidecars bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Membership records that a scope has a commit.

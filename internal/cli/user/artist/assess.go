@@ -182,7 +182,7 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error 
 			}
 		}
 	}
-	selected.addDirectorySidecars(isCreatedOrDeleted)
+	selected.addDirectorySidecars(isCreatedOrDeleted, matchEveryPath)
 	return err
 }
 
@@ -246,7 +246,7 @@ func (s *Session) assessOnline(ctx context.Context, branch api.Branch, files loc
 	if branch.Name != s.workingCopy.GetOperationBranch() {
 		branch.Tip = ""
 		for index := range statuses {
-			statuses[index].IsBranchBehind = false
+			statuses[index].IsBranchBehind, statuses[index].IsGroupBehind = false, false
 		}
 	}
 	return s.assessWith(ctx, files, statuses, func(changed []*assessedFile) error {
@@ -317,7 +317,7 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 	}
 	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.change != ChangeUncommitted)
 	lockOption := ""
-	if status.IsBaseBehind || status.IsBranchBehind {
+	if status.IsBaseBehind || status.IsBranchBehind || status.IsGroupBehind {
 		lockOption = "--sync "
 	}
 	command := "git causal lock " + lockOption

@@ -32,14 +32,12 @@ func (s *Session) planCarry(
 	return carryPlan{CarryReply: reply, parent: parent}, requireCurrent(isStale, err)
 }
 
-func (p carryPlan) listAllFiles() []api.CarriedFile { return slices.Concat(p.Files, p.MergeableFiles) }
-
 func getCarriedLink(file api.CarriedFile) api.Link { return file.Link }
 
 // findKeys returns the set of all files that the plan takes.
 func (p carryPlan) findKeys() map[filekey.Key]bool {
 	keys := map[filekey.Key]bool{}
-	for _, file := range p.listAllFiles() {
+	for _, file := range p.Files {
 		keys[filekey.FromPath(file.Link.Path)] = true
 	}
 	return keys
@@ -127,43 +125,35 @@ func (s *Session) hasUnpushedMerge(ctx context.Context, parent oid.ID, revision 
 }
 
 // loadCarriedFiles returns the version of each file that plan, a result of planCompleteCarry, takes.
-// conflicts are the sidecars that could not be merged, and keep the content that the parent has.
-func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, conflicts []carry.File, err error) {
+func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) ([]carry.File, error) {
 	if len(plan.Files) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
-	files, err = s.lookUpCarriedFiles(plan)
+	files, err := s.lookUpCarriedFiles(plan)
+	for index := 0; err == nil && index < len(files); index++ {
+		err = s.mergeCarriedMode(ctx, plan, &files[index])
+	}
+	if err == nil {
+		files, err = s.addDirectorySidecars(ctx, plan, files)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	merge := s.newSidecarMerge(plan, files[:len(plan.Files)])
-	for index := range plan.Files {
-		if err := merge.mergeMode(ctx, &files[index]); err != nil {
-			return nil, nil, err
-		}
+	return s.addAttributesFiles(ctx, plan, files)
+}
+
+// mergeCarriedMode gives file the executable bit that the parent of plan has, if only the parent has changed it.
+func (s *Session) mergeCarriedMode(ctx context.Context, plan carryPlan, file *carry.File) error {
+	ours, err := s.workingCopy.LookUpFile(plan.parent, file.Path)
+	if err != nil || ours.IsAbsent() || file.IsAbsent() || ours.Mode == file.Mode {
+		return err
 	}
-	for index := len(plan.Files); index < len(files); index++ {
-		isMerged, err := merge.mergeFile(ctx, &files[index])
-		if err != nil {
-			return nil, nil, err
-		}
-		if !isMerged {
-			conflicts = append(conflicts, files[index])
-		}
+	revision := plan.revisions[file.Revision]
+	mergeBase, err := s.workingCopy.FindMergeBase(ctx, plan.parent, revision)
+	if err == nil {
+		file.File, err = s.workingCopy.MergeMode(ctx, file.File, mergeBase, plan.parent, revision)
 	}
-	files, err = merge.moveOrphanedSidecars(ctx, files)
-	if err != nil {
-		return nil, nil, err
-	}
-	files = slices.DeleteFunc(files, func(file carry.File) bool {
-		return file.IsMergeable && file.ID == file.PreviousID
-	})
-	files, err = s.addDirectorySidecars(ctx, plan, files)
-	if err != nil {
-		return nil, nil, err
-	}
-	files, err = s.addAttributesFiles(ctx, plan, files)
-	return files, conflicts, err
+	return err
 }
 
 // lookUpCarriedFiles returns the files of plan, in its order, as their revisions have them.
@@ -174,7 +164,7 @@ func (s *Session) lookUpCarriedFiles(plan carryPlan) ([]carry.File, error) {
 	}
 	var files []carry.File
 	var groups []int
-	for index, planned := range plan.listAllFiles() {
+	for _, planned := range plan.Files {
 		link, key := planned.Link, filekey.FromPath(planned.Link.Path)
 		versions, err := s.workingCopy.LookUpVersions(link.Path, plan.revisions[link.Revision], plan.parent)
 		if err != nil {
@@ -184,8 +174,8 @@ func (s *Session) lookUpCarriedFiles(plan carryPlan) ([]carry.File, error) {
 		files = append(files, carry.File{
 			File: versions[0], PreviousID: versions[1].ID,
 			Revision: link.Revision, Author: link.Author, Branch: link.Branch,
-			IsRequested: planned.Reason == api.CarryRequested, IsMergeable: index >= len(plan.Files),
-			IsOnBranch: !isMissingFromTip[key], Needs: slices.Clone(plan.referred[key]),
+			IsRequested: planned.Reason == api.CarryRequested,
+			IsOnBranch:  !isMissingFromTip[key], Needs: slices.Clone(plan.referred[key]),
 		})
 	}
 	carry.JoinGroups(files, groups)

@@ -51,13 +51,7 @@ func (s *Session) planCompleteCarry(
 		if err != nil {
 			return plan, err
 		}
-		links := mapSlice(plan.listAllFiles(), getCarriedLink)
-		for _, sidecar := range plan.MergeableFiles {
-			if sidecar.BaseRevision != "" {
-				links = append(links, api.Link{Revision: sidecar.BaseRevision})
-			}
-		}
-		plan.revisions, err = s.fetchRevisions(ctx, links)
+		plan.revisions, err = s.fetchRevisions(ctx, mapSlice(plan.Files, getCarriedLink))
 		if err != nil {
 			return plan, err
 		}
@@ -73,7 +67,7 @@ func (s *Session) planCompleteCarry(
 // searchPlan returns the references of the files that no earlier plan had.
 func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api.CarryReference, error) {
 	filesByRevision := map[string][]api.CarriedFile{}
-	for _, file := range plan.listAllFiles() {
+	for _, file := range plan.Files {
 		if version := file.Link.Revision + file.Link.Path; !r.isSearched[version] {
 			r.isSearched[version] = true
 			filesByRevision[file.Link.Revision] = append(filesByRevision[file.Link.Revision], file)

@@ -95,19 +95,9 @@ func describeDropped(files []carry.File) []string {
 	return groupCarriedFiles(files).describe("Dropped from this branch, because you did not edit it:")
 }
 
-func describeSidecarConflicts(conflicts []carry.File) []string {
-	if len(conflicts) == 0 {
-		return nil
-	}
-	first := conflicts[0]
-	lines := groupCarriedFiles(conflicts).describe("Not taken, because it conflicts with your branch's changes:")
-	return append(lines,
-		"Compare the versions:  git diff HEAD "+first.Revision+" -- "+explain.QuotePathspecs(first.Path))
-}
-
 // listNewFiles returns the files of the plan that the working copy has not carried yet.
 func (p carryPlan) listNewFiles(carried map[filekey.Key]carry.File) []api.CarriedFile {
-	return slices.DeleteFunc(p.listAllFiles(), func(file api.CarriedFile) bool {
+	return slices.DeleteFunc(slices.Clone(p.Files), func(file api.CarriedFile) bool {
 		return carried[filekey.FromPath(file.Link.Path)].Revision == file.Link.Revision
 	})
 }
@@ -219,8 +209,8 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 		}
 	}
 	for _, file := range files {
-		// A mergeable file has no index.
-		if file.Link.Index > 0 && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
+		// The base link of a file that the trunk lacks is no delete. A sidecar goes with its asset, which is asked about.
+		if file.Link.Index > 0 && file.Reason != api.CarrySidecar && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
 			return describeDelete(file.Link.Path, &file.Link), &file.Link
 		}
 	}

@@ -93,25 +93,27 @@ func (s *Session) listMissingSidecars(parent, revision oid.ID, directory string)
 	return missing, err
 }
 
-// addDirectorySidecars adds the created and deleted sidecars of directories, if l has every other change in those
-// directories. It adds all or none, since one end of a move alone would duplicate or lose the directory's GUID.
-// isCreatedOrDeleted has an entry for every changed path.
-func (l localFiles) addDirectorySidecars(isCreatedOrDeleted map[string]bool) {
-	isChangedDirectory := map[string]bool{}
+// addDirectorySidecars adds the created and deleted sidecars of the directories that have a change in l. It adds all or
+// none, since one end of a move alone would duplicate or lose the directory's GUID: none if l lacks a change in a
+// directory whose sidecar isIndivisible accepts. isCreatedOrDeleted has an entry for every changed path.
+func (l localFiles) addDirectorySidecars(isCreatedOrDeleted map[string]bool, isIndivisible func(sidecarPath string) bool) {
+	hasSelectedChange := map[string]bool{}
 	for changedPath := range isCreatedOrDeleted {
-		markAncestors(isChangedDirectory, string(filekey.FromPath(changedPath)))
+		if l.hasPath(changedPath) {
+			markAncestors(hasSelectedChange, string(filekey.FromPath(changedPath)))
+		}
 	}
 	sidecarDirectories, hasOtherChange := map[string]string{}, map[string]bool{}
 	for changedPath, isCandidate := range isCreatedOrDeleted {
 		key := filekey.FromPath(changedPath)
-		if owner, _ := filekey.GetSidecarOwner(key); isCandidate && isChangedDirectory[string(owner)] {
+		if owner, _ := filekey.GetSidecarOwner(key); isCandidate && hasSelectedChange[string(owner)] {
 			sidecarDirectories[changedPath] = string(owner)
 		} else if !l.hasPath(changedPath) {
 			markAncestors(hasOtherChange, string(key))
 		}
 	}
-	for _, directory := range sidecarDirectories {
-		if hasOtherChange[directory] {
+	for sidecarPath, directory := range sidecarDirectories {
+		if hasOtherChange[directory] && isIndivisible(sidecarPath) {
 			return
 		}
 	}
@@ -119,6 +121,28 @@ func (l localFiles) addDirectorySidecars(isCreatedOrDeleted map[string]bool) {
 		l.add(sidecarPath)
 	}
 }
+
+// selectDirectorySidecars extends isSelected to the sidecars of the directories that the selected changes create or empty.
+func (s *Session) selectDirectorySidecars(changes []workcopy.Change, isSelected func(path string) bool) (func(path string) bool, error) {
+	selected, isCreatedOrDeleted := localFiles{}, map[string]bool{}
+	for _, change := range changes {
+		if isCreatedOrDeleted[change.Path] = false; isSelected(change.Path) {
+			selected.add(change.Path)
+		}
+		if _, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path)); isSidecar && !isSelected(change.Path) {
+			committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+			if err != nil {
+				return nil, err
+			}
+			isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.workingCopy.IsOnDisk(change.Path)
+		}
+	}
+	explicit := maps.Clone(selected)
+	selected.addDirectorySidecars(isCreatedOrDeleted, func(sidecarPath string) bool { return !s.workingCopy.IsOnDisk(sidecarPath) })
+	return func(path string) bool { return isSelected(path) || selected.hasPath(path) && !explicit.hasPath(path) }, nil
+}
+
+func matchEveryPath(string) bool { return true }
 
 // markAncestors adds the directories above filePath, a relative path, to directories.
 func markAncestors(directories map[string]bool, filePath string) {

@@ -2,11 +2,9 @@ package artist
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // EditResult is the result of Edit.
@@ -37,6 +35,6 @@ func (s *Session) Edit(_ context.Context, arguments []string) (EditResult, error
 			"If its directory is not checked out, add that while you are online:  git causal download DIRECTORY")
 	}
 	held, err := s.readHeldLocks()
-	result.UnlockedPaths = slices.DeleteFunc(slices.Clone(result.Paths), workcopy.MatchFiles(slices.Collect(maps.Values(held))))
+	result.UnlockedPaths = slices.DeleteFunc(slices.Clone(result.Paths), matchHeldPaths(held))
 	return result, err
 }

@@ -74,7 +74,7 @@ func (s *Session) refuseEditsHeldElsewhere(ctx context.Context, locks []api.Lock
 		return false, err
 	}
 	files := localFiles{}
-	for _, lock := range locks {
+	for _, lock := range expandLocks(locks) {
 		if key := filekey.FromPath(lock.Path); isUnpushed[key] || changes.getChange(lock.Path) == ChangeUnpushed {
 			files[key] = localFile{path: lock.Path, change: ChangeUnpushed}
 		}

@@ -49,7 +49,9 @@ func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID
 	for _, lock := range ledger.Held {
 		// A cut-off replica cannot tell the scope of an unpushed branch.
 		if (lock.Scope == branch.Scope || branch.Scope == "") && s.isOwnLock(&lock) {
-			local.isHeld[filekey.FromPath(lock.Path)] = true
+			for _, path := range listLockedPaths(lock) {
+				local.isHeld[filekey.FromPath(path)] = true
+			}
 		}
 	}
 	return local, err
@@ -122,7 +124,7 @@ func (s *Session) dropRetractedCarries(ctx context.Context, locks []api.Lock) er
 		return err
 	}
 	var retracted []filekey.Key
-	for _, lock := range locks {
+	for _, lock := range expandLocks(locks) {
 		file, isCarried := local.Files[filekey.FromPath(lock.Path)]
 		if !isCarried {
 			continue

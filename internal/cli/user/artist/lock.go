@@ -103,9 +103,6 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if len(options.Paths) > 1 && !options.isForRestore {
 		s.skipNewTextFiles(&request)
 	}
-	if err := s.addUnmergeableSidecars(ctx, &request); err != nil {
-		return result, err
-	}
 	request.Move = options.Move
 	ledger, err := s.store.ReadLedger()
 	if err != nil {
@@ -125,7 +122,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err != nil {
 		return result, s.finishRefusedLock(ctx, job, err)
 	}
-	result.SkippedCount = len(job.request.Paths) - len(result.Locks)
+	result.SkippedCount = len(slices.DeleteFunc(slices.Clone(job.request.Paths), matchLockedPaths(result.Locks)))
 	grantedTip, replacedPaths := s.workingCopy.Head, result.Synced
 	if err := s.dropRetractedCarries(ctx, result.Locks); err != nil {
 		return result, err
@@ -253,34 +250,6 @@ func (s *Session) skipNewTextFiles(request *api.LockRequest) {
 	request.SkipMergeable = request.SkipMergeable || len(request.ReservedPaths) < reservedCount
 }
 
-// addUnmergeableSidecars extends request to the sidecars of its files that need a lock themselves.
-func (s *Session) addUnmergeableSidecars(ctx context.Context, request *api.LockRequest) error {
-	isRequested := workcopy.MatchFiles(request.Paths)
-	var paths []string
-	for _, owner := range request.Paths {
-		sidecars, err := s.workingCopy.ListSidecars(s.base, owner)
-		if err != nil {
-			return err
-		}
-		for _, sidecar := range sidecars {
-			if !isRequested(sidecar.Path) {
-				paths = append(paths, sidecar.Path)
-			}
-		}
-	}
-	if len(paths) == 0 {
-		return nil
-	}
-	hasAttribute, err := s.workingCopy.FindUnmergeable(ctx, paths)
-	for _, path := range paths {
-		if hasAttribute[path] || s.workingCopy.IsBinaryOnDisk(path) {
-			// The server's attributes decide.
-			request.Paths, request.SkipMergeable = append(request.Paths, path), true
-		}
-	}
-	return err
-}
-
 // lockAndReconcile makes the first lock request. The ledger and the view are
 // updated beside it, so that they add no round trip.
 func (s *Session) lockAndReconcile(
@@ -382,8 +351,8 @@ func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
 	if err := s.replaceLockedPlaceholders(ctx, result.Locks); err != nil {
 		return err
 	}
-	paths := mapSlice(result.Locks, func(lock api.Lock) string { return lock.Path })
-	if err := s.workingCopy.MakeWritable(paths); err != nil {
+	paths := mapSlice(result.Locks, getLockPath)
+	if err := s.workingCopy.MakeWritable(mapSlice(expandLocks(result.Locks), getLockPath)); err != nil {
 		return err
 	}
 	absentPaths := slices.DeleteFunc(paths, s.workingCopy.IsOnDisk)

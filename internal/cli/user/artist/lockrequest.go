@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,7 +59,7 @@ func (s *Session) requestVerifiedGrant(ctx context.Context, request api.LockRequ
 	return locks, err
 }
 
-// isGrantOf reports whether user owns all of locks, request names each one's file, and no required file lacks a lock.
+// isGrantOf reports whether user owns all of locks, request names a file that each one covers, and no required file lacks a lock.
 func isGrantOf(locks []api.Lock, request api.LockRequest, user string) bool {
 	getKey := func(path string) filekey.Key {
 		cleanPath, _ := filekey.CleanPath(api.DecodePath(path)) // The server refuses an invalid path.
@@ -67,11 +69,15 @@ func isGrantOf(locks []api.Lock, request api.LockRequest, user string) bool {
 	for _, path := range request.Paths {
 		isUngranted[getKey(path)] = true
 	}
+	isNamed := maps.Clone(isUngranted)
 	for _, lock := range locks {
-		if !strings.EqualFold(lock.Owner.Name, user) || !isUngranted[getKey(lock.Path)] {
+		keys := mapSlice(listLockedPaths(api.Lock{Path: string(getKey(lock.Path))}), filekey.FromPath)
+		if !strings.EqualFold(lock.Owner.Name, user) || !slices.ContainsFunc(keys, func(key filekey.Key) bool { return isNamed[key] }) {
 			return false
 		}
-		delete(isUngranted, getKey(lock.Path))
+		for _, key := range keys {
+			delete(isUngranted, key)
+		}
 	}
 	return request.SkipMergeable || len(isUngranted) == 0
 }

@@ -117,7 +117,7 @@ func (s *Session) checkFilesOffline(ctx context.Context, view localView, paths [
 		key := filekey.FromPath(path)
 		record, hasRecord := view.Records[key]
 		status := api.FileStatus{Path: path, IsMergeable: !unmergeable[path] && !hasRecord}
-		if lock, isLocked := view.locks[key]; isLocked {
+		if lock, isLocked := findCoveringLock(view.locks, path); isLocked {
 			status.Lock, status.IsMergeable = &lock, false
 		}
 		// The user's own push or a later fetch can be newer than the record.

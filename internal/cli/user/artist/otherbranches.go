@@ -84,7 +84,8 @@ func (s *Session) findBranchesWithEdits(
 				return nil, err
 			}
 			if isMatch {
-				branches[filekey.FromPath(edit.path)] = branch
+				key := filekey.FromPath(edit.path)
+				branches[key], branches[filekey.GetGroupKey(key)] = branch, branch
 			}
 		}
 	}
@@ -95,6 +96,7 @@ func (s *Session) findBranchesWithEdits(
 func (s *Session) listEditsOfBranch(
 	ctx context.Context, head oid.ID, branch string, tip oid.ID, locks []api.Lock,
 ) ([]branchEdit, error) {
+	locks = expandLocks(locks)
 	isCommitted, err := s.findUnpushedFiles(ctx, branch)
 	hasCommit := func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }
 	if err != nil || !slices.ContainsFunc(locks, hasCommit) {

@@ -42,13 +42,15 @@ func (s *Session) queueReleases(ctx context.Context, locks []api.Lock, edits loc
 	})
 }
 
-// hashEditedFiles returns, by lock id, the blob id of the working file of each of locks that is in edits.
+// hashEditedFiles returns, by lock id, the blob ids of the working files of each of locks that is in edits.
 func (s *Session) hashEditedFiles(ctx context.Context, locks []api.Lock, edits lockedEdits) (map[string]string, error) {
-	edited := slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool { _, isEdited := edits[lock.ID]; return !isEdited })
-	files, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(edited, func(lock api.Lock) string { return lock.Path }), false)
+	edited := expandLocks(slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool { _, isEdited := edits[lock.ID]; return !isEdited }))
+	files, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(edited, getLockPath), false)
 	contents := map[string]string{}
 	for index, file := range files {
-		contents[edited[index].ID] = file.ID.String()
+		if lockID := edited[index].ID; contents[lockID] == "" || !file.IsAbsent() {
+			contents[lockID] += file.ID.String()
+		}
 	}
 	return contents, err
 }
@@ -70,7 +72,8 @@ func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger lockview.Ledg
 	}
 	for _, lock := range locks {
 		queued := ledger.Releasing[lock.ID]
-		hasNewEdit := queued.IgnoredContent != "" && queued.IgnoredContent != contents[lock.ID] && current.getCure(lock.Path) != ""
+		isEdited := slices.ContainsFunc(listLockedPaths(lock), func(path string) bool { return current.getCure(path) != "" })
+		hasNewEdit := queued.IgnoredContent != "" && queued.IgnoredContent != contents[lock.ID] && isEdited
 		if queued.IgnoresEdits && !hasNewEdit {
 			delete(edits, lock.ID)
 		}
@@ -100,7 +103,7 @@ func (s *Session) listOwnReleases(ledger lockview.Ledger) []api.Lock {
 func (s *Session) keepRequestedLocks(ctx context.Context, ledger lockview.Ledger, paths []string) error {
 	isRequested := workcopy.MatchFiles(paths)
 	locks := slices.DeleteFunc(s.listOwnReleases(ledger), func(lock api.Lock) bool {
-		return !ledger.Releasing[lock.ID].IsUnsent || !isRequested(lock.Path)
+		return !ledger.Releasing[lock.ID].IsUnsent || !slices.ContainsFunc(listLockedPaths(lock), isRequested)
 	})
 	if len(locks) == 0 {
 		return nil

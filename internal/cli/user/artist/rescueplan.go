@@ -90,7 +90,7 @@ func (p *rescuePlanner) dropFiles(paths []string) bool {
 			p.dropped.add(member)
 		}
 	}
-	p.dropped.addDirectorySidecars(p.isCreatedOrDeleted)
+	p.dropped.addDirectorySidecars(p.isCreatedOrDeleted, matchEveryPath)
 	return len(p.dropped) > oldCount
 }
 

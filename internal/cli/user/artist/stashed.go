@@ -21,7 +21,7 @@ func (s *Session) findStashedEdits(ctx context.Context, locks []api.Lock) (locke
 		return nil, err
 	}
 	locksByKey := make(map[filekey.Key]api.Lock, len(locks))
-	for _, lock := range locks {
+	for _, lock := range expandLocks(locks) {
 		locksByKey[filekey.FromPath(lock.Path)] = lock
 	}
 	// The newest entry is last, so that its advice replaces any other.

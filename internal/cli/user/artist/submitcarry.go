@@ -215,9 +215,7 @@ func (s *Session) planWithheldFiles(ctx context.Context, submitted submission, r
 	if err != nil {
 		return nil, err
 	}
-	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
-	s.notifyInfo(describeSidecarConflicts(conflicts)...)
-	return files, err
+	return s.loadCarriedFiles(ctx, plan)
 }
 
 // rebaseCarriedFiles returns the recorded versions of withheld as changes to revision.

@@ -2,7 +2,6 @@ package artist
 
 import (
 	"context"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -54,6 +53,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseUnchosenChanges(ctx, options, changes, selectors); err != nil {
 		return err
 	}
+	if isSelected, err = s.selectDirectorySidecars(changes, isSelected); err != nil {
+		return err
+	}
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (s *Session) removeUnchosenFlaggedEdits(changes []workcopy.Change, selector
 		return changes, nil
 	}
 	held, err := s.readHeldLocks()
-	isNamed, isHeld := s.matchNamedFiles(selectors), workcopy.MatchFiles(slices.Collect(maps.Values(held)))
+	isNamed, isHeld := s.matchNamedFiles(selectors), matchHeldPaths(held)
 	return slices.DeleteFunc(changes, func(change workcopy.Change) bool {
 		return change.IsFlagged && !isNamed(change.Path) && !isHeld(change.Path)
 	}), err

@@ -54,23 +54,20 @@ func (s *Session) planRelease(
 			plan.uncommittedCount++
 		}
 	}
-	var unchanged []api.Lock
 	for _, lock := range locks {
-		key := filekey.FromPath(lock.Path)
-		switch change := files.getChange(lock.Path); {
+		keys := mapSlice(listLockedPaths(lock), filekey.FromPath)
+		isPublished := slices.ContainsFunc(keys, func(key filekey.Key) bool {
+			return !submitted.isOmitted(key) && (files[key].change == ChangeUnpushed || isPushed[key] || submitted.isPublished[key])
+		})
+		switch {
 		case s.isHeldElsewhere(&lock):
-		case change == ChangeUncommitted:
+		case files.hasUncommittedChange(lock):
 			plan.isInPush, plan.hasUncommitted = false, true
-		case stashed[lock.ID] != "":
-		case submitted.isOmitted(key):
-		case !keepsLocks && (change == ChangeUnpushed || isPushed[key] || submitted.isPublished[key]):
+		case stashed[lock.ID] == "" && !keepsLocks && isPublished:
 			plan.locks = append(plan.locks, lock)
-		default:
-			unchanged = append(unchanged, lock)
 		}
 	}
-	plan.addSidecars(unchanged)
-	plan.isSaved = s.workingCopy.TrackSaves(mapSlice(plan.locks, func(lock api.Lock) string { return lock.Path }))
+	plan.isSaved = s.workingCopy.TrackSaves(mapSlice(expandLocks(plan.locks), getLockPath))
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
 }
 
@@ -95,7 +92,7 @@ func (s *Session) keepEditedLocks(ctx context.Context, plan *releasePlan, planne
 	committedPaths, err := s.workingCopy.ListDifferentPaths(ctx, plannedHead, tip)
 	isCommitted := workcopy.MatchFiles(committedPaths)
 	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
-		isEdited := edited.hasPath(lock.Path) || stashed[lock.ID] != "" || isCommitted(lock.Path)
+		isEdited := edited.hasUncommittedChange(lock) || stashed[lock.ID] != "" || slices.ContainsFunc(listLockedPaths(lock), isCommitted)
 		if isEdited {
 			plan.isInPush = false
 			plan.notices = append(plan.notices, explain.FormatName(lock.Path)+" was changed during the submit, so you keep its lock.")
@@ -103,17 +100,6 @@ func (s *Session) keepEditedLocks(ctx context.Context, plan *releasePlan, planne
 		return isEdited
 	})
 	return err
-}
-
-// addSidecars releases those of locks whose files are sidecars of released ones.
-func (p *releasePlan) addSidecars(locks []api.Lock) {
-	isReleased := workcopy.MatchFiles(mapSlice(p.locks, func(lock api.Lock) string { return lock.Path }))
-	for _, lock := range locks {
-		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(lock.Path))
-		if isSidecar && isReleased(string(owner)) {
-			p.locks = append(p.locks, lock)
-		}
-	}
 }
 
 // keepLocksOfOtherBranches removes from plan the locks of the files that another local branch has edited too.
@@ -216,7 +202,9 @@ func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan rele
 
 // relockSavedFiles locks the files again that were saved during the request that released them. A refusal is only a notice.
 func (s *Session) relockSavedFiles(ctx context.Context, plan releasePlan, result *SubmitResult) error {
-	saved := slices.DeleteFunc(slices.Clone(result.Released), func(lock api.Lock) bool { return !plan.isSaved(lock.Path) })
+	saved := slices.DeleteFunc(slices.Clone(result.Released), func(lock api.Lock) bool {
+		return !slices.ContainsFunc(listLockedPaths(lock), plan.isSaved)
+	})
 	if len(saved) == 0 {
 		return nil
 	}
@@ -225,7 +213,7 @@ func (s *Session) relockSavedFiles(ctx context.Context, plan releasePlan, result
 		return err
 	}
 	for _, released := range saved {
-		if !edited.hasPath(released.Path) {
+		if !edited.hasUncommittedChange(released) {
 			continue
 		}
 		request := api.LockRequest{Branch: result.Branch, BaseRevision: result.Revision, Paths: []string{api.EncodePath(released.Path)}}

@@ -41,7 +41,7 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 		synced := slices.Concat(job.result.Synced, listRefusedPaths(err))
 		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
 		job.addDestinations()
-		if err := s.addPulledFiles(ctx, job); err != nil {
+		if err := s.addPulledFiles(job); err != nil {
 			return err
 		}
 		if err := s.removeVanishedPaths(job); err != nil || len(job.request.Paths) == 0 {
@@ -55,14 +55,14 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 	return err
 }
 
-// addPulledFiles extends the request to the files and sidecars that a sync has added to the selected paths.
-func (s *Session) addPulledFiles(ctx context.Context, job *lockJob) error {
+// addPulledFiles extends the request to the files that a sync has added to the selected paths.
+func (s *Session) addPulledFiles(job *lockJob) error {
 	expanded, err := s.expandLockRequest(job.options.Paths, job.request)
 	if err != nil {
 		return err
 	}
 	job.request.Paths = expanded.Paths
-	return s.addUnmergeableSidecars(ctx, &job.request)
+	return nil
 }
 
 // addDestinations extends the request to the new paths of the files that were moved.
@@ -334,34 +334,17 @@ func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carry
 			return err
 		}
 	}
-	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
+	files, err := s.loadCarriedFiles(ctx, plan)
 	if err != nil {
 		return err
 	}
 	target, integrated, err := s.integrateCarry(ctx, local, plan.parent, files, ownCommits)
-	// A sidecar that conflicts with the user's unpushed commits keeps their version, as it does for pushed ones.
-	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
-		isConflicted := workcopy.MatchFiles(conflict.Paths)
-		var remaining []carry.File
-		for _, file := range files {
-			if file.IsMergeable && file.Revision != "" && isConflicted(file.Path) {
-				conflicts = append(conflicts, file)
-			} else {
-				remaining = append(remaining, file)
-			}
-		}
-		if len(remaining) < len(files) {
-			files = remaining
-			target, integrated, err = s.integrateCarry(ctx, local, plan.parent, files, ownCommits)
-		}
-	}
 	if err != nil {
 		return err
 	}
 	if err := s.moveBranchOnto(ctx, integrated, plan.parent); err != nil {
 		return err
 	}
-	s.notifyInfo(describeSidecarConflicts(conflicts)...)
 	if len(files) == 0 {
 		if s.workingCopy.ReadPrivateBranch().LocalBranch != branch.Name {
 			return nil

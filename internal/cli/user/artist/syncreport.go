@@ -44,7 +44,7 @@ func (s *Session) reportKeptVersions(ctx context.Context, job *lockJob) error {
 	}
 	isSynced := workcopy.MatchFiles(job.result.Synced)
 	// The base revision has the head of each locked file.
-	isLocked := workcopy.MatchFiles(mapSlice(job.result.Locks, func(lock api.Lock) string { return lock.Path }))
+	isLocked := matchLockedPaths(job.result.Locks)
 	kept := localFiles{}
 	for _, change := range differences {
 		if path := change.New.Path; change.Old.ID != change.New.ID && isSynced(path) && isLocked(path) {

@@ -15,7 +15,10 @@ func (s *Session) reportUnknownLocks(locks []api.Lock, ledger lockview.Ledger) {
 	unknown := slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool {
 		_, isHeld := ledger.Held[lock.ID]
 		_, isReleasing := ledger.Releasing[lock.ID]
-		_, isRequested := s.early.requestedKeys.Load(filekey.FromPath(lock.Path))
+		isRequested := slices.ContainsFunc(listLockedPaths(lock), func(path string) bool {
+			_, isRequested := s.early.requestedKeys.Load(filekey.FromPath(path))
+			return isRequested
+		})
 		return isHeld || isReleasing || isRequested || s.isHeldElsewhere(&lock)
 	})
 	if len(unknown) == 0 {

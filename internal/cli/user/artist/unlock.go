@@ -69,7 +69,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 		return result, err
 	}
 	if len(edits) > 0 && !options.Force {
-		paths := mapSlice(locks, func(lock api.Lock) string { return lock.Path })
+		paths := mapSlice(locks, getLockPath)
 		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
 		return result, cmp.Or(s.refuseUnchosenPaths(ctx, paths, force), s.refuseLockedEdits(locks, edits))
 	}
@@ -107,8 +107,8 @@ func (s *Session) cancelLockRequests(
 	isAll := len(selectors) == 0
 	for _, selector := range selectors {
 		isAll = isAll || !selector.IsSingleFile()
-		if _, isHeld := held[filekey.FromPath(selector.Path)]; !isHeld {
-			request.Paths = append(request.Paths, selector.Path)
+		if _, isHeld := findCoveringLock(held, selector.Path); !isHeld {
+			request.Paths = slices.Compact(append(request.Paths, selector.Path, filekey.GetGroupPath(selector.Path)))
 		}
 	}
 	if isAll {
@@ -132,8 +132,10 @@ func (s *Session) selectLocksToRelease(
 	held map[filekey.Key]api.Lock, selectors []workcopy.Selector, isForced bool,
 ) ([]api.Lock, error) {
 	var refusals []*api.Refusal
+	isNamedBySidecar := map[filekey.Key]bool{}
 	for _, selector := range selectors {
-		if lock := held[filekey.FromPath(selector.Path)]; s.isHeldElsewhere(&lock) && !isForced {
+		isNamedBySidecar[filekey.GetGroupKey(filekey.FromPath(selector.Path))] = true
+		if lock, _ := findCoveringLock(held, selector.Path); s.isHeldElsewhere(&lock) && !isForced {
 			refusals = append(refusals, explain.RefuseReleaseElsewhere(&lock))
 		}
 	}
@@ -144,7 +146,7 @@ func (s *Session) selectLocksToRelease(
 	var locks, kept []api.Lock
 	for _, key := range slices.Sorted(maps.Keys(held)) {
 		switch lock := held[key]; {
-		case !matcher.Match(lock.Path):
+		case !matcher.Match(lock.Path) && !isNamedBySidecar[key]:
 		case s.isHeldElsewhere(&lock) && (!isForced || len(selectors) == 0):
 			kept = append(kept, lock)
 		default:
@@ -199,7 +201,7 @@ func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors 
 	}
 	var lockIDs []string
 	for _, selector := range selectors {
-		if isOwn[filekey.FromPath(selector.Path)] || !selector.IsSingleFile() {
+		if _, isHeld := findCoveringLock(held, selector.Path); isHeld || isOwn[filekey.FromPath(selector.Path)] || !selector.IsSingleFile() {
 			continue
 		}
 		name := explain.FormatName(selector.Path)

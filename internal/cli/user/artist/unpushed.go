@@ -98,7 +98,8 @@ func (s *Session) addBranchEdits(
 			canLand[edit.path] = edit.isBasedOn(edit.current)
 		}
 	}
-	for _, lock := range locks {
+	// The asset is last, so that its advice replaces that of a sidecar. A submit of its path includes the sidecars.
+	for _, lock := range slices.Backward(expandLocks(locks)) {
 		command := unpushed.getCure(lock.Path)
 		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch || canLand[lock.Path])
 		if isEdited {

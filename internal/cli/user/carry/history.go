@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -21,7 +22,7 @@ type History struct {
 	Tip oid.ID
 	// Files has the latest carried version of each file. It is empty if there is no carry.
 	Files map[filekey.Key]File
-	// IsEdited has the keys of Files that the user's own commits change.
+	// IsEdited has the keys of Files that the user's own commits change. A change of an uncarried file counts for its group.
 	IsEdited map[filekey.Key]bool
 	// ReplacesEdit has the keys of IsEdited whose last change is the carry.
 	ReplacesEdit map[filekey.Key]bool
@@ -91,12 +92,28 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 		if err != nil {
 			return nil, err
 		}
-		history.IsEdited[key] = editIndex >= 0
+		if history.IsEdited[key] = editIndex >= 0; editIndex < 0 {
+			if history.IsEdited[key], err = history.hasUncarriedGroupEdit(key); err != nil {
+				return nil, err
+			}
+		}
 		history.ReplacesEdit[key] = editIndex >= 0 && slices.ContainsFunc(commits[editIndex+1:], func(id oid.ID) bool {
 			return slices.ContainsFunc(history.filesByCommit[id], func(carried File) bool { return carried.File == file.File })
 		})
 	}
 	return history, nil
+}
+
+// hasUncarriedGroupEdit reports whether a commit changes a file of the group of key that no carry has.
+func (h *History) hasUncarriedGroupEdit(key filekey.Key) (bool, error) {
+	for _, member := range filekey.ListGroupKeys(key) {
+		if _, isCarried := h.Files[member]; !isCarried {
+			if index, err := h.findLastEdit(File{File: workcopy.File{Path: string(member)}}); err != nil || index >= 0 {
+				return index >= 0, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // listCandidates returns the unpushed commits of tip, parents first, or nothing if none is a carry.

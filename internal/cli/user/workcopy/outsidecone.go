@@ -5,12 +5,11 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 )
@@ -95,12 +94,12 @@ func (c *Copy) checkOutPartners(ctx context.Context, git gitcli.Runner, files []
 	for _, path := range keptPaths {
 		if c.IsOnDisk(path) {
 			isKept[path] = true
-			hasKeptSidecar[trimSidecarSuffix(path)] = hasKeptSidecar[trimSidecarSuffix(path)] || chain.CanHaveGUID(path)
+			hasKeptSidecar[filekey.GetGroupPath(path)] = hasKeptSidecar[filekey.GetGroupPath(path)] || chain.CanHaveGUID(path)
 		}
 	}
 	var paths []string
 	for _, file := range files {
-		isPartner := hasKeptSidecar[file.Path] || chain.CanHaveGUID(file.Path) && isKept[trimSidecarSuffix(file.Path)]
+		isPartner := hasKeptSidecar[file.Path] || chain.CanHaveGUID(file.Path) && isKept[filekey.GetGroupPath(file.Path)]
 		if isPartner && file.Mode.IsRegular() && c.IsOnDisk(file.Path) {
 			paths = append(paths, file.Path)
 		}
@@ -150,8 +149,4 @@ func checkOutIndexedFiles(ctx context.Context, git gitcli.Runner, paths []string
 		return err
 	}
 	return git.WithInput(staged).Run(ctx, append([]string{"checkout-index", "--ignore-skip-worktree-bits", "-z"}, append(options, "--stdin")...)...)
-}
-
-func trimSidecarSuffix(filePath string) string {
-	return strings.TrimSuffix(filePath, path.Ext(filePath))
 }

@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -307,10 +304,6 @@ func (c *Copy) repeatResolutions(
 	if err != nil {
 		return Merge{}, err
 	}
-	isRelocated, err := c.findRelocatedSidecars(ctx, paths, original, merge, isDropped)
-	if err != nil {
-		return Merge{}, err
-	}
 	var files []File
 	var appliedPaths, conflicts []string
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
@@ -322,7 +315,6 @@ func (c *Copy) repeatResolutions(
 			// A dropped delete is applied, though not as Resolved, because it may be half of a move.
 		case isDroppedBlob[file.ID]:
 			// Git followed a rename, and the user resolved path to the dropped edit of the rename's source.
-		case isRelocated[path]:
 		case isApplied:
 			files, appliedPaths = append(files, file), append(appliedPaths, path)
 		default:
@@ -336,48 +328,6 @@ func (c *Copy) repeatResolutions(
 		merge.Tree = original.Tree // This also keeps a change of letter case.
 	}
 	return merge, err
-}
-
-// findRelocatedSidecars returns those of resolvedPaths that kept a GUID sidecar at its old path, beside a dropped owner that
-// merge moves or deletes. The owner's resolution is not repeated, so the sidecar's must not be either, at both of its paths.
-// It omits a sidecar that the user edited in original, or that conflicts in merge.
-func (c *Copy) findRelocatedSidecars(
-	ctx context.Context, resolvedPaths []string, original *object.Commit, merge Merge, isDropped func(string) bool,
-) (map[string]bool, error) {
-	isRelocated, isConflict := map[string]bool{}, MatchFiles(merge.Conflicts)
-	sourcesByGUID, destinations := map[string]string{}, []File{}
-	for _, resolvedPath := range resolvedPaths {
-		if !chain.CanHaveGUID(resolvedPath) || isDropped(resolvedPath) {
-			continue
-		}
-		ownerPath := strings.TrimSuffix(resolvedPath, path.Ext(resolvedPath))
-		committed, committedError := c.LookUpInTree(original.Tree, resolvedPath)
-		merged, mergedError := c.LookUpInTree(merge.Tree, resolvedPath)
-		committedOwner, committedOwnerError := c.LookUpInTree(original.Tree, ownerPath)
-		mergedOwner, mergedOwnerError := c.LookUpInTree(merge.Tree, ownerPath)
-		sides, sidesError := c.LookUpVersions(resolvedPath, merge.Ours, merge.Theirs)
-		if err := cmp.Or(committedError, mergedError, committedOwnerError, mergedOwnerError, sidesError); err != nil {
-			return nil, err
-		}
-		losesOwner := isDropped(ownerPath) && !committedOwner.IsAbsent() && mergedOwner.IsAbsent()
-		switch {
-		case committed.IsAbsent():
-			destinations = append(destinations, merged)
-		case losesOwner && merged.IsAbsent() && slices.Contains(sides, committed):
-			if guid := c.ReadGUID(ctx, committed); guid != "" {
-				sourcesByGUID[guid], isRelocated[resolvedPath] = resolvedPath, true
-			}
-		}
-	}
-	if len(isRelocated) == 0 {
-		return nil, nil
-	}
-	for _, destination := range destinations {
-		if source := sourcesByGUID[c.ReadGUID(ctx, destination)]; source != "" {
-			isRelocated[source], isRelocated[destination.Path] = !isConflict(destination.Path), !isConflict(destination.Path)
-		}
-	}
-	return isRelocated, nil
 }
 
 // findDroppedBlobs returns the blobs that oldParents have at dropped paths and that newParents do not have there.

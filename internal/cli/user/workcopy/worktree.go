@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
@@ -123,7 +124,7 @@ func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory)
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as
-// unmergeable. Only the server's decision is authoritative.
+// unmergeable, and the sidecars of unmergeable files. Only the server's decision is authoritative.
 func (c *Copy) FindUnmergeable(ctx context.Context, paths []string) (map[string]bool, error) {
 	return c.findUnmergeableWith(ctx, paths, func(string) bool { return false })
 }
@@ -134,17 +135,42 @@ func (c *Copy) FindUnmergeableOnDisk(ctx context.Context, paths []string) (map[s
 }
 
 func (c *Copy) findUnmergeableWith(ctx context.Context, paths []string, hasBinaryContent func(path string) bool) (map[string]bool, error) {
-	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "lockable", "filter", "merge")
-	unmergeable := map[string]bool{}
+	queried := slices.Concat(paths, listOwnerPaths(paths))
+	output, err := c.Git.WithInput(gitcli.JoinFields(queried)).Read(ctx, "check-attr", "-z", "--stdin", "lockable", "filter", "merge")
+	attributesByPath, isInLFS := map[string]gitattr.Attributes{}, map[string]bool{}
 	// Each path has three records of the form (path, attribute, value).
 	for fields := range slices.Chunk(gitcli.SplitFields(output), 9) {
 		if len(fields) == 9 {
-			attributes := gitattr.Attributes{Lockable: parseState(fields[2]), Merge: parseState(fields[8])}
-			isBinary := attributes.IsBinary() || fields[5] == "lfs" || hasBinaryContent(fields[0])
-			unmergeable[fields[0]] = attributes.IsLockable() || (isBinary && !attributes.IsExempt())
+			attributesByPath[fields[0]] = gitattr.Attributes{Lockable: parseState(fields[2]), Merge: parseState(fields[8])}
+			isInLFS[fields[0]] = fields[5] == "lfs"
 		}
 	}
+	isUnmergeable := func(path string, isBinary func(string) bool) bool {
+		attributes := attributesByPath[path]
+		return attributes.IsLockable() || !attributes.IsExempt() && (attributes.IsBinary() || isInLFS[path] || isBinary(path))
+	}
+	unmergeable := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		owner := filekey.GetGroupPath(path)
+		unmergeable[path] = isUnmergeable(path, hasBinaryContent) ||
+			owner != path && !attributesByPath[path].IsExempt() && !c.isDirectoryOnDisk(owner) && isUnmergeable(owner, c.IsBinaryOnDisk)
+	}
 	return unmergeable, err
+}
+
+// listOwnerPaths returns the owner of each sidecar among paths.
+func listOwnerPaths(paths []string) (owners []string) {
+	for _, path := range paths {
+		if owner := filekey.GetGroupPath(path); owner != path {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+func (c *Copy) isDirectoryOnDisk(path string) bool {
+	info, err := os.Lstat(c.GetAbsolutePath(path))
+	return err == nil && info.IsDir()
 }
 
 // parseState decodes a value that "git check-attr" prints.

@@ -14,30 +14,31 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// State formats 1 and 2 have links without their moves. The leader detects and stores those moves, one repository at
-// a time, and then sets Scope.RecordsMoves. Until then no request reads a record of that repository through the chain
-// rule, so its links do not change. The marker is replicated state, so a restored backup is migrated like any other.
+// State formats 1 and 2 have links without their moves, and formats up to 4 lack the links of sidecars. The leader stores
+// both, one repository at a time, and then sets Scope.RecordsMoves and Scope.GroupsSidecars. Until then no request reads
+// a record of that repository through the chain rule, so its links do not change. The markers are replicated state, so a
+// restored backup is migrated like any other.
 
 const (
-	moveMigrationInterval = 200 * time.Millisecond
-	// moveMigrationTimeout bounds a request's wait for the migration. git-lfs abandons a request after 30 s.
-	moveMigrationTimeout = 15 * time.Second
-	// moveMigrationBatchSize bounds the links that one command of the migration writes.
-	moveMigrationBatchSize = 2_000
+	migrationInterval = 200 * time.Millisecond
+	// migrationTimeout bounds a request's wait for the migration. git-lfs abandons a request after 30 s.
+	migrationTimeout = 15 * time.Second
+	// migrationBatchSize bounds the links that one command of the migration writes.
+	migrationBatchSize = 2_000
 )
 
 var errMovesNotRecorded error = api.Refusef(api.CodeUnavailable,
-	"The server is still recording the repository's moves after an upgrade or a restore. Nothing was changed.\n"+
+	"The server is still migrating the repository's chains after an upgrade or a restore. Nothing was changed.\n"+
 		"Repeat the command in a minute.")
 
-// hasRecordedMoves reports whether view has no scope of repository that awaits the migration.
-func (s *replicaData) hasRecordedMoves(view *state.View, repository string) bool {
+// isMigrated reports whether view has no scope of repository that awaits the migration.
+func (s *replicaData) isMigrated(view *state.View, repository string) bool {
 	if sequence, isKnown := s.migratedSequences.Load(repository); isKnown && view.GetSequence() >= sequence.(uint64) {
 		return true
 	}
 	hasScope := false
 	for scope := range state.RepositoryKeys(repository).Scopes().Scan(view) {
-		if hasScope = true; !scope.RecordsMoves {
+		if hasScope = true; !scope.RecordsMoves || !scope.GroupsSidecars {
 			return false
 		}
 	}
@@ -52,7 +53,7 @@ func (s *replicaData) hasRecordedMoves(view *state.View, repository string) bool
 // moves. Without a majority nothing is decided, and reads and provisional pushes must continue. A read must not
 // complete a pending recovery either.
 func (s *session) requireRecordedMoves() error {
-	if s.mayReadLinks || s.hasRecordedMoves(s.view, s.request.Repository) ||
+	if s.mayReadLinks || s.isMigrated(s.view, s.request.Repository) ||
 		s.txn == nil && (!s.getStatus().HasQuorum || s.getStatus().IsRecoveryPending) {
 		s.mayReadLinks = true
 		return nil
@@ -60,11 +61,11 @@ func (s *session) requireRecordedMoves() error {
 	return errMovesNotRecorded
 }
 
-// waitForRecordedMoves returns when repository is migrated, or else after moveMigrationTimeout.
+// waitForRecordedMoves returns when repository is migrated, or else after migrationTimeout.
 func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 	isRecorded := func() (isRecorded bool) {
 		err := s.database.Read(func(view *state.View) error {
-			isRecorded = s.hasRecordedMoves(view, repository)
+			isRecorded = s.isMigrated(view, repository)
 			return nil
 		})
 		return isRecorded || err != nil // The request's own read reports the error.
@@ -76,9 +77,9 @@ func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 		return // The request is refused with errMovesNotRecorded.
 	}
 	defer budget.Pause(ctx)()
-	ctx, cancel := context.WithTimeout(ctx, moveMigrationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, migrationTimeout)
 	defer cancel()
-	for ticks := time.Tick(moveMigrationInterval); ctx.Err() == nil && !isRecorded(); {
+	for ticks := time.Tick(migrationInterval); ctx.Err() == nil && !isRecorded(); {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -88,26 +89,26 @@ func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 
 // runMoveMigration migrates each repository that needs it while this replica leads.
 func (s *Service) runMoveMigration() {
-	s.runPeriodically(moveMigrationInterval, "record the moves of an earlier release", func() error {
+	s.runPeriodically(migrationInterval, "migrate the chains of an earlier release", func() error {
 		if status := s.getStatus(); status.Leader != status.Name || !status.HasQuorum {
 			return nil
 		}
 		var names []string
 		err := s.database.Read(func(view *state.View) error {
 			for repository := range state.Repositories.Scan(view) {
-				if !s.hasRecordedMoves(view, repository.Name) {
+				if !s.isMigrated(view, repository.Name) {
 					names = append(names, repository.Name)
 				}
 			}
 			return nil
 		})
 		for _, name := range names {
-			migration := moveMigration{Service: s, request: Request{Repository: name}}
-			err = errors.Join(err, migration.recordMoves())
+			migration := linkMigration{Service: s, request: Request{Repository: name}}
+			err = errors.Join(err, migration.migrateRepository())
 		}
 		if err != nil {
 			select {
-			case <-time.After(moveMigrationTimeout):
+			case <-time.After(migrationTimeout):
 			case <-s.ctx.Done():
 			}
 		}
@@ -115,8 +116,8 @@ func (s *Service) runMoveMigration() {
 	})
 }
 
-// moveMigration is one attempt to migrate one repository.
-type moveMigration struct {
+// linkMigration is one attempt to migrate one repository.
+type linkMigration struct {
 	*Service
 	request Request
 	// pending has the links whose move is detected and not yet stored.
@@ -136,7 +137,24 @@ type storedStep struct {
 	isVoid           bool
 }
 
-func (m *moveMigration) recordMoves() error {
+func (m *linkMigration) migrateRepository() error {
+	var scopes []state.Scope
+	err := m.database.ReadCurrent(m.ctx, func(view *state.View) error {
+		scopes = slices.Collect(m.request.getKeys().Scopes().Scan(view))
+		return nil
+	})
+	if err == nil && slices.ContainsFunc(scopes, func(scope state.Scope) bool { return !scope.RecordsMoves }) {
+		err = m.recordMoves()
+	}
+	for _, scope := range scopes {
+		if err == nil && !scope.GroupsSidecars {
+			err = m.groupSidecars(scope.Name)
+		}
+	}
+	return err
+}
+
+func (m *linkMigration) recordMoves() error {
 	keys := m.request.getKeys()
 	var scopeNames []string
 	var lastEdit uint64
@@ -195,7 +213,7 @@ func collectSteps(steps map[storedStep][]chain.LinkID, view *state.View, keys st
 	}
 }
 
-func (m *moveMigration) recordStep(scope string, ids []chain.LinkID) error {
+func (m *linkMigration) recordStep(scope string, ids []chain.LinkID) error {
 	if len(ids) < 2 {
 		return nil
 	}
@@ -217,15 +235,15 @@ func (m *moveMigration) recordStep(scope string, ids []chain.LinkID) error {
 	if err != nil {
 		return err
 	}
-	return m.storePending(moveMigrationBatchSize)
+	return m.storePending(migrationBatchSize)
 }
 
 // storePending commits m.pending if it has more than keptCount links.
-func (m *moveMigration) storePending(keptCount int) error {
+func (m *linkMigration) storePending(keptCount int) error {
 	if len(m.pending) <= keptCount {
 		return nil
 	}
-	for batch := range slices.Chunk(m.pending, moveMigrationBatchSize) {
+	for batch := range slices.Chunk(m.pending, migrationBatchSize) {
 		_, err := m.database.Update(m.ctx, func(txn *state.Txn) error {
 			for _, moved := range batch {
 				moved.writeMove(txn)
