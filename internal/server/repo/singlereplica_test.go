@@ -32,10 +32,14 @@ const singleRepository = "game"
 // singleReplica is a Service in the test's process, whose log lets a test act between two steps of a request.
 type singleReplica struct {
 	*Service
-	t     *testing.T
+	t     testing.TB
 	store *state.Store
 	// client has the commits that the test builds.
 	client *gitstore.Incoming
+
+	// proposeDelay stands for the round trip of each command. commandCount counts the commands.
+	proposeDelay time.Duration
+	commandCount atomic.Int64
 
 	logMutex sync.Mutex
 	// beforePropose runs once, before the next command is applied.
@@ -44,7 +48,7 @@ type singleReplica struct {
 	afterPropose atomic.Pointer[func()]
 }
 
-func startSingleReplica(t *testing.T) *singleReplica {
+func startSingleReplica(t testing.TB) *singleReplica {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	store, err := state.Open("state", state.Options{FS: vfs.NewMem(), CacheSize: 1 << 20, MemTableSize: 1 << 20})
 	require.NoError(t, err)
@@ -96,6 +100,8 @@ func (r *singleReplica) Propose(_ context.Context, command []byte) (uint64, erro
 	if hook := r.afterPropose.Swap(nil); hook != nil {
 		defer (*hook)()
 	}
+	r.commandCount.Add(1)
+	time.Sleep(r.proposeDelay)
 	r.logMutex.Lock()
 	defer r.logMutex.Unlock()
 	results, err := r.store.Apply(r.store.GetAppliedIndex()+1, [][]byte{command})
