@@ -79,25 +79,6 @@ func (h *history) partitionCommits(refName string, commits []oid.ID, tip oid.ID)
 	return partition, nil
 }
 
-// omitSharedCopies returns those of commits that have no copy in the history of both tip and other.
-// Git's merge base of the two lacks their changes.
-func (h *history) omitSharedCopies(refName string, commits []oid.ID, tip, other oid.ID) (unshared []oid.ID, _ error) {
-	for _, commit := range commits {
-		landed, err := h.findLandedCommit(refName, commit, tip)
-		if err != nil {
-			return nil, err
-		}
-		isShared, err := h.IsAncestor(landed, other)
-		if err != nil {
-			return nil, err
-		}
-		if !isShared {
-			unshared = append(unshared, commit)
-		}
-	}
-	return unshared, nil
-}
-
 // recordCopy records that the commit copied makes the changes of original.
 func (s *session) recordCopy(original, copied oid.ID) {
 	key := s.keys.CommitCopies(original)

@@ -14,11 +14,11 @@ import (
 )
 
 // The check and the command of a submit take time in proportion to its files, and the branch cannot wait for
-// that. So a large submit is rebuilt, checked and staged outside the sequencer, as a push from the branch's tip of
+// that. So a large submit is merged, checked and staged outside the sequencer, as a push from the branch's tip of
 // that moment, but without the ref. In its turn, a small command commits the stage and moves the ref.
 //
 // If the branch has moved meanwhile, that command also adds a merge of the two tips. The chain rule checks it as
-// if the rebuilt commit had landed first and the other submits were merged into it, at the cost of their files.
+// if the staged tip had landed first and the other submits were merged into it, at the cost of their files.
 
 const (
 	// minLargeChangeCount is the number of changed files from which a submit is large.
@@ -33,7 +33,7 @@ type stagedSubmit struct {
 	// oldTip is the branch's tip on which newTip was built.
 	oldTip, newTip oid.ID
 	isTrunk        bool
-	// unlandedCommits are the submitted commits that oldTip lacks, under their original ids.
+	// unlandedCommits are the submitted commits that oldTip lacks.
 	unlandedCommits []oid.ID
 	changeCounts    treemerge.ChangeCounts
 	anchors         map[stagedLink][]oid.ID
@@ -130,7 +130,7 @@ func (u *submit) commitStage(s *session) error {
 }
 
 // requireUnlanded returns errNotInBatch if another submit has landed a commit of u.staged in tip, since the merge would
-// apply that commit again. It must precede Txn.CommitStage, in which the stage's records of copies hide the stored ones.
+// apply that commit again. It must precede Txn.CommitStage, in which the stage's records hide the stored ones.
 func (u *submit) requireUnlanded(s *session, tip oid.ID) error {
 	_, objects, err := s.openRules(u.incoming)
 	if err != nil {
@@ -150,8 +150,7 @@ func (u *submit) requireUnlanded(s *session, tip oid.ID) error {
 // mergeStage pushes a merge of tip, the branch's real one, onto the staged tip. It must follow requireUnlanded.
 func (u *submit) mergeStage(s *session, tip oid.ID) error {
 	merger := treemerge.Merger{Workspace: u.incoming, Source: u.incoming.Reader}
-	side := treemerge.Side{Tip: u.staged.newTip, ChangeCounts: u.staged.changeCounts}
-	merge, err := merger.MergeLarge(s.ctx, tip, side, u.formatMergeMessage())
+	merge, err := merger.MergeLargeSubmit(s.ctx, tip, u.staged.newTip, u.staged.changeCounts)
 	if err != nil {
 		return err
 	}

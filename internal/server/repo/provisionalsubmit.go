@@ -16,9 +16,8 @@ import (
 // submitProvisionally handles a submit without a majority as a push to the tip
 // that this office sees.
 func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
-	next.isProvisional = true
 	for previousTip := oid.Zero; ; {
-		attempt, err := s.rebuildProvisionally(ctx, next, cause)
+		attempt, err := s.planProvisionalLanding(ctx, next, cause)
 		if err != nil {
 			return nil, err
 		}
@@ -45,8 +44,8 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 	}
 }
 
-// rebuildProvisionally sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
-func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
+// planProvisionalLanding sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
+func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
 	entries := s.listOrderedEntries(next.request.Repository)
 	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
 		rules, objects, err := current.openRules(next.incoming)
@@ -58,10 +57,10 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 			return cmp.Or(err, cause)
 		}
 		if revision, err := next.findCommittedRevision(objects, committedTip); err != nil || !revision.IsZero() {
-			next.rebuilt = rebuiltSubmit{revision: revision}
+			next.rebuilt = submitLanding{revision: revision}
 			return err
 		}
-		if next.rebuilt, err = next.rebuild(objects, rules, visibleTip, next.incoming); err != nil {
+		if next.rebuilt, err = next.planLanding(objects, rules, visibleTip, next.incoming); err != nil {
 			return err
 		}
 		if visibleTip != committedTip {

@@ -2,7 +2,6 @@ package repo
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -35,10 +33,8 @@ type pushAttempt struct {
 	journaledScopes map[string]string
 	// hasInferredScopes reports that the client did not name journaledScopes.
 	hasInferredScopes bool
-	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
-	originals map[oid.ID]oid.ID
-	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.
-	findRebaseSource func(*history, filekey.Key) (oid.ID, error)
+	// submitMerge implements chain.Push.SubmitMerge.
+	submitMerge oid.ID
 	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	startSequence uint64
 
@@ -162,9 +158,6 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
 		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport,
 	}
-	if p.findRebaseSource != nil {
-		push.FindRebaseSource = func(key filekey.Key) (oid.ID, error) { return p.findRebaseSource(objects, key) }
-	}
 	for _, command := range commands {
 		if !isBranchRef(command.Ref) {
 			continue
@@ -186,11 +179,6 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	plan, err := batchLFSNeeds(objects.session, func() (*chain.Plan, error) { return rules.EvaluatePush(push) })
 	if err == nil && objects.txn != nil {
 		return plan, objects.checkPushedSpellings(plan)
-	}
-	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal {
-		for index, violation := range refusal.Violations {
-			refusal.Violations[index].Commit = cmp.Or(p.originals[violation.Commit], violation.Commit)
-		}
 	}
 	return plan, objects.explainViolations(err)
 }

@@ -135,7 +135,7 @@ func (r *updateReplay) copyCommits(tip oid.ID, originals []oid.ID) (oid.ID, erro
 		r.recordCopy(original, copied)
 	}
 	rebase := treemerge.CompletedMerge{Base: parents[0], Tip: tip, Other: originals[len(originals)-1], Result: newTip}
-	return newTip, merger.CheckDirectoryMoves(r.ctx, rebase, 1)
+	return newTip, merger.CheckDirectoryMoves(r.ctx, rebase)
 }
 
 // checkIndependence refuses an update that may need a commit of r.missingBase that has not landed: one of a diverged

@@ -124,5 +124,5 @@ func (r *updateReplay) mergeCommit(tip, pushedID oid.ID) (oid.ID, error) {
 		return oid.Zero, err
 	}
 	r.automaticMerges = append(r.automaticMerges, merge.Result)
-	return merge.Result, r.merger.CheckDirectoryMoves(r.ctx, merge, 1)
+	return merge.Result, r.merger.CheckDirectoryMoves(r.ctx, merge)
 }

@@ -29,7 +29,7 @@ var errSubmitAbandoned error = api.Refusef(api.CodeUnavailable, "The request end
 type turnKind int
 
 const (
-	// turnShared is for a small submit without merges, which can be rebuilt in another's quarantine.
+	// turnShared is for a small submit, which can be merged in another's quarantine.
 	turnShared turnKind = iota
 	turnAlone
 	// turnFinal is turnAlone that ends with the submit's own error, never with errNotInBatch.
@@ -169,6 +169,9 @@ func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, results [
 			}
 			if queued.staged != nil {
 				return queued.commitStage(current)
+			}
+			if index > 0 && !batch[0].incoming.AdoptObjects(queued.incoming) {
+				return errNotInBatch
 			}
 			return queued.evaluate(current, batch[0].incoming)
 		}))

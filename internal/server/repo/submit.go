@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -27,11 +26,7 @@ type submit struct {
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
 	// rebuilt is from the latest evaluation.
-	rebuilt rebuiltSubmit
-	// isProvisional is set once the submit has found no majority.
-	isProvisional bool
-	// journaledAuthorships is set for a provisional submit. The state gets these records at the replay.
-	journaledAuthorships authorshipIndex
+	rebuilt submitLanding
 }
 
 // getTargetRef returns the ref that command moves, which for a submit is a branch.
@@ -76,7 +71,7 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, hasSmallPack boo
 		}
 	}
 	turn := turnShared
-	if !shape.canRebase || shape.isLarge || !hasSmallPack || shape.changeCount >= minLargeChangeCount {
+	if !shape.canShareBatch || shape.isLarge || !hasSmallPack {
 		turn = turnAlone
 		if err := s.replicateSubmit(ctx, next, shape); err != nil {
 			return err
@@ -94,8 +89,7 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, hasSmallPack boo
 	return s.supplyNeeds(ctx, &next.request, sequence)
 }
 
-// evaluate rebuilds the submit on the branch's tip in s, in workspace, and
-// pushes the result.
+// evaluate lands the submit on the branch's tip in s. workspace has the submit's objects, and gets those of its merge.
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
 	rules, objects, err := s.openRules(workspace)
@@ -103,9 +97,9 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 		return err
 	}
 	if exists {
-		u.rebuilt, err = u.rebuild(objects, rules, ref.Tip, workspace)
+		u.rebuilt, err = u.planLanding(objects, rules, ref.Tip, workspace)
 	} else {
-		u.rebuilt = rebuiltSubmit{newTip: u.tip, revision: u.tip}
+		u.rebuilt = submitLanding{newTip: u.tip, revision: u.tip}
 		_, err = s.findBranch(u.refName)
 	}
 	if err != nil {
@@ -119,7 +113,8 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	}
 	if u.rebuilt.newTip != ref.Tip {
 		u.attempt.submitOldTip = ref.Tip.String()
-		return u.recordLanding(s)
+		u.recordLanding(s)
+		return nil
 	}
 	if u.options.unlock {
 		return u.unlockLandedSubmit(objects)
@@ -127,38 +122,24 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	return nil
 }
 
-// recordLanding writes the records by which later requests recognize u.rebuilt.
-func (u *submit) recordLanding(s *session) error {
+// recordLanding writes what a repetition of the submit needs for the same reply.
+func (u *submit) recordLanding(s *session) {
 	if !u.options.unlock && !u.rebuilt.oldTip.IsZero() && slices.ContainsFunc(u.attempt.plan.PushedFiles, s.isHeldByCaller) {
 		s.keys.SubmitBase(u.refName, u.tip).Put(s.txn, u.rebuilt.oldTip)
 	}
-	if u.rebuilt.newTip == u.tip {
-		return nil
+	if u.rebuilt.newTip != u.tip {
+		s.keys.SubmittedCommit(u.refName, u.tip).Put(s.txn, u.rebuilt.newTip)
 	}
-	s.keys.SubmittedCommit(u.refName, u.tip).Put(s.txn, u.rebuilt.newTip)
-	for copied, original := range u.rebuilt.originals {
-		s.keys.SubmittedCommit(u.refName, original).Put(s.txn, u.rebuilt.newTip)
-		s.recordCopy(original, copied)
-		commit, err := u.incoming.ReadCommit(original)
-		if err != nil {
-			return err
-		}
-		u.getAuthorshipKey(commit).Put(s.txn, original)
-	}
-	return nil
 }
 
 // newAttempt returns the push of u.rebuilt, whose commits are in workspace.
 func (u *submit) newAttempt(workspace *gitstore.Incoming) *pushAttempt {
-	rebuilt := u.rebuilt
 	attempt := &pushAttempt{
-		commands: []gitproto.Command{{Ref: u.refName, Old: rebuilt.oldTip, New: rebuilt.newTip}},
-		options:  u.options, incoming: workspace, prepared: u.prepared, originals: rebuilt.originals,
+		commands: []gitproto.Command{{Ref: u.refName, Old: u.rebuilt.oldTip, New: u.rebuilt.newTip}},
+		options:  u.options, incoming: workspace, prepared: u.prepared,
 	}
-	if len(rebuilt.originals) > 0 {
-		attempt.findRebaseSource = func(objects *history, key filekey.Key) (oid.ID, error) {
-			return u.findRebaseSource(objects, rebuilt, key)
-		}
+	if u.rebuilt.changeCounts != nil {
+		attempt.submitMerge = u.rebuilt.newTip
 	}
 	return attempt
 }

@@ -13,13 +13,14 @@ import (
 )
 
 // maxSharedPackSize is the size in bytes of a submit's pack up to which it rides in the log.
-// It leaves room for the trees that a rebuild changes.
+// It leaves room for the trees of its merge.
 const maxSharedPackSize = inlinePackSize * 3 / 4
 
 // submitShape is what the preparation of a submit finds out about its commits.
 type submitShape struct {
-	canRebase bool
-	// changeCount is the number of files that the rebuild changes, or at least minLargeChangeCount.
+	// canShareBatch reports that the check of the commits reads fewer than minLargeChangeCount changes.
+	canShareBatch bool
+	// changeCount is the number of files that the submit changes, or at least minLargeChangeCount.
 	changeCount int
 	// isLarge is set if the commits' objects do not fit in the log. The other fields are set only then.
 	isLarge    bool
@@ -47,7 +48,7 @@ func (u *submit) getOriginalPush() *pushAttempt {
 }
 
 // replicateSubmit does all that waits for the budget or a peer before a submit takes
-// a turn of its own, so the sequencer only rebuilds and checks it.
+// a turn of its own, so the sequencer only merges and checks it.
 func (s *Service) replicateSubmit(ctx context.Context, next *submit, shape submitShape) error {
 	prepared := next.prepared
 	if shape.isLarge {
@@ -101,20 +102,14 @@ func (u *submit) inspectCommits(objects *history, rules chain.Rules) (shape subm
 		}
 		commits = partition.unlanded
 	}
-	if shape.canRebase, err = u.canRebase(rules, commits); err != nil {
+	if shape.changeCount, shape.canShareBatch, err = u.measureCommits(objects, ref.Tip, commits); err != nil {
 		return shape, err
 	}
-	if shape.changeCount, err = u.countChanges(objects, ref.Tip, commits, shape.canRebase); err != nil {
-		return shape, err
-	}
-	if !shape.canRebase {
-		commits = shape.added.ids // A merge copies no commit.
-	}
-	_, err = objects.git.BuildThinPack(objects.ctx, commits, maxSharedPackSize)
+	_, err = objects.git.BuildThinPack(objects.ctx, shape.added.ids, maxSharedPackSize)
 	if shape.isLarge = errors.Is(err, gitstore.ErrPackTooLarge); !shape.isLarge {
 		return shape, err
 	}
-	if shape.introduced, err = objects.git.CollectIntroduced(objects.ctx, commits); err != nil {
+	if shape.introduced, err = objects.git.CollectIntroduced(objects.ctx, shape.added.ids); err != nil {
 		return shape, err
 	}
 	shape.newBlobs = map[oid.ID]bool{}
@@ -126,32 +121,44 @@ func (u *submit) inspectCommits(objects *history, rules chain.Rules) (shape subm
 
 var errCountReached = errors.New("the count has reached its limit")
 
-// countChanges returns submitShape.changeCount for the commits that the submit adds to tip.
-func (u *submit) countChanges(objects *history, tip oid.ID, commits []oid.ID, canRebase bool) (count int, err error) {
-	addChanges := func(bases []oid.ID, commit oid.ID) error {
-		if len(bases) == 0 {
-			return nil
-		}
-		return objects.git.DiffCommits(objects.ctx, bases[0], commit, func(gitstore.Change) error {
-			if count++; count == minLargeChangeCount {
+// measureCommits returns changeCount and canShareBatch of the submitShape for commits, which the submit adds to tip.
+// A merge among them also differs from its parents in all that it merges, so only then are the net changes counted.
+func (u *submit) measureCommits(objects *history, tip oid.ID, commits []oid.ID) (changeCount int, canShareBatch bool, err error) {
+	addChanges := func(base, commit oid.ID) error {
+		return objects.git.DiffCommits(objects.ctx, base, commit, func(gitstore.Change) error {
+			if changeCount++; changeCount == minLargeChangeCount {
 				return errCountReached
 			}
 			return nil
 		})
 	}
-	var bases []oid.ID
-	for index := 0; canRebase && index < len(commits) && err == nil; index++ {
-		if bases, err = objects.git.GetParents(commits[index]); err == nil {
-			err = addChanges(bases, commits[index])
+	canShareBatch = true
+	for index := 0; index < len(commits) && err == nil; index++ {
+		var parents []oid.ID
+		parents, err = objects.git.GetParents(commits[index])
+		canShareBatch = canShareBatch && len(parents) > 0 // Nothing bounds the tree of a root commit.
+		for _, parent := range parents {
+			if err == nil {
+				err = addChanges(parent, commits[index])
+			}
 		}
 	}
-	if !canRebase && !tip.IsZero() {
-		if bases, err = objects.FindMergeBases(tip, u.tip); err == nil {
-			err = addChanges(bases, u.tip)
-		}
+	if !errors.Is(err, errCountReached) {
+		return changeCount, canShareBatch, err
+	}
+	if isLinear, err := isLinearHistory(objects.git, commits); isLinear || err != nil {
+		return changeCount, false, err
+	}
+	changeCount = 0
+	if tip.IsZero() {
+		return changeCount, false, nil
+	}
+	bases, err := objects.FindMergeBases(tip, u.tip)
+	if len(bases) > 0 {
+		err = addChanges(bases[0], u.tip)
 	}
 	if errors.Is(err, errCountReached) {
-		return count, nil
+		err = nil
 	}
-	return count, err
+	return changeCount, false, err
 }

@@ -58,34 +58,6 @@ func findFile(git *gitstore.Reader, commit oid.ID, path string) (gitstore.Entry,
 	return entry, err
 }
 
-// CheckFinalVersions returns an *OverlapError unless result has the version of other in every path of counts.
-func (m Merger) CheckFinalVersions(result, other oid.ID, counts ChangeCounts) error {
-	return m.requireEqualFiles(result, other, counts, 1)
-}
-
-// CheckRepeatedChanges returns an *OverlapError if tip differs from base in a path that has several changes in counts.
-// tip may have an intermediate version of that path, which a net diff would leave in place.
-func (m Merger) CheckRepeatedChanges(tip, base oid.ID, counts ChangeCounts) error {
-	return m.requireEqualFiles(tip, base, counts, 2)
-}
-
-func (m Merger) requireEqualFiles(workspaceCommit, sourceCommit oid.ID, counts ChangeCounts, minCount int) error {
-	for _, path := range slices.Sorted(maps.Keys(counts)) {
-		if counts[path] < minCount {
-			continue
-		}
-		actual, actualError := findFile(m.Workspace.Reader, workspaceCommit, path)
-		expected, expectedError := findFile(m.Source, sourceCommit, path)
-		if err := cmp.Or(actualError, expectedError); err != nil {
-			return err
-		}
-		if actual != expected {
-			return &OverlapError{Path: path}
-		}
-	}
-	return nil
-}
-
 // checkNetChanges returns an *OverlapError unless result, which is tip with each of commits applied, is also the merge of their
 // net diff. They differ if the commits make and undo a change that tip has too, which may be another user's independent edit.
 func (m Merger) checkNetChanges(ctx context.Context, tip, result oid.ID, commits []oid.ID) error {
@@ -121,23 +93,4 @@ func (m Merger) checkNetChanges(ctx context.Context, tip, result oid.ID, commits
 		}
 	}
 	return nil
-}
-
-// addCopiedChanges returns a child of base with the changes of commits, or base if there are none.
-func (m Merger) addCopiedChanges(ctx context.Context, base oid.ID, commits []oid.ID) (oid.ID, error) {
-	for _, id := range commits {
-		commit, err := m.Source.ReadCommit(id)
-		if err != nil {
-			return oid.Zero, err
-		}
-		var files []gitstore.File
-		if err := visitOwnChanges(ctx, m.Source, id, m.newChangeResolver(ctx, base, &files)); err != nil {
-			return oid.Zero, err
-		}
-		child := &object.Commit{Parents: []oid.ID{base}, Author: commit.Author, Committer: commit.Committer, Message: "Merge base\n"}
-		if base, err = m.writeCommit(child, base, files); err != nil {
-			return oid.Zero, err
-		}
-	}
-	return base, nil
 }

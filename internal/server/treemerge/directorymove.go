@@ -3,13 +3,11 @@ package treemerge
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -24,12 +22,9 @@ func (e *DirectoryMoveError) Error() string {
 	return fmt.Sprintf("one side moved directory %q, and the other added a file to it", e.Directory)
 }
 
-// ErrTipNotInSource reports that CheckDirectoryMoves needs the changes of a merge.Tip that only Merger.Workspace has.
-var ErrTipNotInSource = errors.New("the source repository lacks the tip")
-
 // CheckDirectoryMoves returns a *DirectoryMoveError if merge.Result has a directory that one side has moved.
-// It reads the changes of merge.Tip only if that side has removed such a directory. filekey.FindMoveSources defines minFileCount.
-func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge, minFileCount int) error {
+// It reads the changes of merge.Tip only if that side has removed such a directory.
+func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge) error {
 	changedDirectories := map[string]bool{}
 	err := m.Source.DiffCommits(ctx, merge.Base, merge.Other, func(change gitstore.Change) error {
 		addParentDirectories(changedDirectories, change.Path)
@@ -43,7 +38,7 @@ func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge, m
 		for _, directory := range slices.Sorted(maps.Keys(changedDirectories)) {
 			isRestored, err := m.isDirectoryRestored(merge, side, directory)
 			if err == nil && isRestored && movedDirectories == nil {
-				movedDirectories, err = m.findMoveSources(ctx, merge.Base, side, minFileCount)
+				movedDirectories, err = m.findMoveSources(ctx, merge.Base, side)
 			}
 			if err != nil {
 				return err
@@ -58,11 +53,7 @@ func (m Merger) CheckDirectoryMoves(ctx context.Context, merge CompletedMerge, m
 
 // isDirectoryRestored reports whether side has removed directory, and merge.Result has it.
 func (m Merger) isDirectoryRestored(merge CompletedMerge, side oid.ID, directory string) (bool, error) {
-	reader := m.Source
-	if side == merge.Tip {
-		reader = m.Workspace.Reader
-	}
-	if entry, err := reader.FindEntry(side, directory); err != nil || entry.Mode == object.ModeTree {
+	if entry, err := m.Source.FindEntry(side, directory); err != nil || entry.Mode == object.ModeTree {
 		return false, err
 	}
 	baseEntry, baseError := m.Source.FindEntry(merge.Base, directory)
@@ -70,31 +61,27 @@ func (m Merger) isDirectoryRestored(merge CompletedMerge, side oid.ID, directory
 	return baseEntry.Mode == object.ModeTree && resultEntry.Mode == object.ModeTree, cmp.Or(baseError, resultError)
 }
 
-// findMoveSources applies filekey.FindMoveSources to each file that side has deleted while it added one with the same name or non-empty content.
-func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID, minFileCount int) (map[string]bool, error) {
-	if !m.Source.HasObject(side) {
-		return nil, ErrTipNotInSource
-	}
+// findMoveSources selects the directories above each file that side has deleted while it added one with the same name or non-empty content.
+func (m Merger) findMoveSources(ctx context.Context, base, side oid.ID) (map[string]bool, error) {
 	var deletions []gitstore.Change
-	isAdded, isAddedName, isAddedContent := map[filekey.Key]bool{}, map[string]bool{}, map[oid.ID]bool{}
+	isAddedName, isAddedContent := map[string]bool{}, map[oid.ID]bool{}
 	err := m.Source.DiffCommits(ctx, base, side, func(change gitstore.Change) error {
 		switch (gitstore.Entry{}) {
 		case change.New:
 			deletions = append(deletions, change)
 		case change.Old:
 			isAddedName[path.Base(change.Path)], isAddedContent[change.New.ID] = true, true
-			isAdded[filekey.FromPath(change.Path)] = true
 		}
 		return nil
 	})
 	delete(isAddedContent, object.EmptyBlobID)
-	var movedPaths []string
+	isSource := map[string]bool{}
 	for _, deletion := range deletions {
 		if isAddedName[path.Base(deletion.Path)] || isAddedContent[deletion.Old.ID] {
-			movedPaths = append(movedPaths, deletion.Path)
+			addParentDirectories(isSource, deletion.Path)
 		}
 	}
-	return filekey.FindMoveSources(movedPaths, isAdded, minFileCount), err
+	return isSource, err
 }
 
 func addParentDirectories(directories map[string]bool, filePath string) {

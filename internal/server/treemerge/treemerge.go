@@ -1,5 +1,5 @@
-// Package treemerge builds commits on the server: it rebases a submit and
-// merges a provisional push.
+// Package treemerge builds commits on the server: it merges a submit, and
+// merges or copies a provisional push.
 //
 // It never chooses between two versions of a file. A path that both sides
 // changed, even identically, is an *OverlapError, except as Merger.MergesText allows.
@@ -24,14 +24,13 @@ type OverlapError struct {
 
 func (e *OverlapError) Error() string { return fmt.Sprintf("both sides changed %q", e.Path) }
 
-// ErrNoMergeBase reports histories that have no merge base, or several.
+// ErrNoMergeBase reports histories without a usable merge base.
 var ErrNoMergeBase = errors.New("the histories do not have exactly one merge base")
 
 // Merger writes new objects to Workspace.
 type Merger struct {
 	Workspace *gitstore.Incoming
-	// Source has the commits to bring in. Rebase copies the blobs that it needs;
-	// for Merge, Workspace must already have all of them.
+	// Source has the commits to bring in. It reads Workspace.
 	Source *gitstore.Reader
 	// MergesText allows a clean line merge of a text file that both sides changed, and an identical write.
 	// An identical delete stays an overlap, because it may be half of a move.
@@ -40,15 +39,6 @@ type Merger struct {
 	AttributeCommits []oid.ID
 	// Originals, if not nil, receives from Rebase the original of each commit that it writes.
 	Originals map[oid.ID]oid.ID
-}
-
-// Side is the second parent of a merge.
-type Side struct {
-	Tip oid.ID
-	// ChangeCounts is of its commits that have not landed on the first parent.
-	ChangeCounts ChangeCounts
-	// CopiedCommits are its commits of which only the first parent has copies, oldest first.
-	CopiedCommits []oid.ID
 }
 
 // Rebase writes a copy of each of commits, which have one parent each and are
@@ -72,78 +62,6 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 	return tip, m.checkNetChanges(ctx, oldTip, tip, commits)
 }
 
-// Merge returns a new commit whose parents are tip and side.Tip. The merge base
-// includes side.CopiedCommits, so either parent can undo their changes.
-func (m Merger) Merge(ctx context.Context, tip oid.ID, side Side, message string) (oid.ID, error) {
-	merge, base, err := m.prepareMerge(tip, side.Tip, message)
-	if err != nil {
-		return oid.Zero, err
-	}
-	if base, err = m.addCopiedChanges(ctx, base, side.CopiedCommits); err != nil {
-		return oid.Zero, err
-	}
-	if err := m.CheckRepeatedChanges(tip, base, side.ChangeCounts); err != nil {
-		return oid.Zero, err
-	}
-	return m.applyDiff(ctx, merge, tip, base, side.Tip)
-}
-
-// MergeSeries returns a new commit whose parents are tip and the last of commits. Its tree is that of their Rebase.
-func (m Merger) MergeSeries(ctx context.Context, tip oid.ID, commits []oid.ID, message string) (oid.ID, error) {
-	merge, _, err := m.prepareMerge(tip, commits[len(commits)-1], message)
-	if err != nil {
-		return oid.Zero, err
-	}
-	oldTip := tip
-	// Each step writes the merge with one more commit applied, and only the last one becomes reachable.
-	for _, commit := range commits {
-		parents, err := m.Source.GetParents(commit)
-		if err != nil {
-			return oid.Zero, err
-		}
-		if tip, err = m.applyDiff(ctx, new(*merge), tip, parents[0], commit); err != nil {
-			return oid.Zero, err
-		}
-	}
-	return tip, m.checkNetChanges(ctx, oldTip, tip, commits)
-}
-
-// MergeLarge is Merge at the cost of what tip has changed, however much side has. It ignores
-// side.CopiedCommits. Any path of side.ChangeCounts that tip has changed is an overlap.
-func (m Merger) MergeLarge(ctx context.Context, tip oid.ID, side Side, message string) (oid.ID, error) {
-	merge, base, err := m.prepareMerge(tip, side.Tip, message)
-	if err != nil {
-		return oid.Zero, err
-	}
-	err = m.Source.DiffCommits(ctx, base, tip, func(change gitstore.Change) error {
-		if side.ChangeCounts[change.Path] > 0 {
-			return &OverlapError{Path: change.Path}
-		}
-		return nil
-	})
-	if err != nil {
-		return oid.Zero, err
-	}
-	return m.applyDiff(ctx, merge, side.Tip, base, tip)
-}
-
-// prepareMerge returns a merge commit without a tree, and the merge base of its parents. other gives the author.
-func (m Merger) prepareMerge(tip, other oid.ID, message string) (*object.Commit, oid.ID, error) {
-	bases, err := m.Workspace.FindMergeBases(tip, other)
-	if err != nil {
-		return nil, oid.Zero, err
-	}
-	if len(bases) != 1 {
-		return nil, oid.Zero, ErrNoMergeBase
-	}
-	commit, err := m.Source.ReadCommit(other)
-	if err != nil {
-		return nil, oid.Zero, err
-	}
-	parents := []oid.ID{tip, other}
-	return &object.Commit{Parents: parents, Author: commit.Committer, Committer: commit.Committer, Message: message}, bases[0], nil
-}
-
 // applyDiff stores commit with the tree of target plus the changes from base to source.
 func (m Merger) applyDiff(ctx context.Context, commit *object.Commit, target, base, source oid.ID) (oid.ID, error) {
 	var files []gitstore.File
@@ -164,7 +82,6 @@ func (m Merger) newChangeResolver(ctx context.Context, target oid.ID, files *[]g
 		result := change.New
 		switch current {
 		case change.Old:
-			err = m.copyBlob(result)
 		case change.New:
 			if !m.MergesText || current == (gitstore.Entry{}) {
 				err = &OverlapError{Path: change.Path, IsIdentical: true}
@@ -175,17 +92,6 @@ func (m Merger) newChangeResolver(ctx context.Context, target oid.ID, files *[]g
 		*files = append(*files, gitstore.File{Path: change.Path, Entry: result})
 		return err
 	}
-}
-
-func (m Merger) copyBlob(entry gitstore.Entry) error {
-	if !entry.Mode.IsBlob() || m.Workspace.HasObject(entry.ID) {
-		return nil
-	}
-	content, err := m.Source.ReadBlob(entry.ID)
-	if err == nil {
-		_, err = m.Workspace.WriteObject(object.TypeBlob, content)
-	}
-	return err
 }
 
 // writeCommit stores commit with the tree of parent plus files.

@@ -107,7 +107,7 @@ func TestMergeAgreesWithGitUnlessBothSidesDeleteAFile(t *testing.T) {
 		}
 
 		actual := "conflict"
-		merge, err := merger.Merge(t.Context(), side[0], treemerge.Side{Tip: side[1]}, "Merge\n")
+		merge, err := mergeParents(t, merger, side[0], side[1])
 		_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
 		switch {
 		case isOverlap:
@@ -131,7 +131,7 @@ func TestMergeRefusesUnrelatedHistories(t *testing.T) {
 	t.Parallel()
 	merger, _ := newMerger(t)
 	left, right := writeCommit(merger.Workspace, tree{"a": "1"}), writeCommit(merger.Workspace, tree{"b": "1"})
-	if _, err := merger.Merge(t.Context(), left, treemerge.Side{Tip: right}, "Merge\n"); !errors.Is(err, treemerge.ErrNoMergeBase) {
+	if _, err := merger.MergeSubmit(t.Context(), left, right, nil); !errors.Is(err, treemerge.ErrNoMergeBase) {
 		t.Errorf("error = %v; expected %v", err, treemerge.ErrNoMergeBase)
 	}
 }
@@ -166,7 +166,40 @@ func TestSeriesThatUndoesAChangeOfTheTipIsAnOverlap(t *testing.T) {
 	for content, expected := range map[string]error{"one\n2\n3\n4\n5\n": overlap, "one\n2\n3\n4\nfive\n": overlap, "1\n2\n3\n4\nfive\n": nil} {
 		tip := writeCommit(workspace, tree{"a": content, "b": "1"}, base)
 		_, rebaseError := merger.Rebase(t.Context(), tip, commits)
-		_, mergeError := merger.MergeSeries(t.Context(), tip, commits, "Merge\n")
-		require.Equal(t, []error{expected, expected}, []error{rebaseError, mergeError}, content)
+		require.Equal(t, expected, rebaseError, content)
+	}
+}
+
+func mergeParents(t *testing.T, merger treemerge.Merger, tip, other oid.ID) (oid.ID, error) {
+	commit := *must(merger.Workspace.ReadCommit(other))
+	commit.Parents = []oid.ID{tip, other}
+	merge, err := merger.MergeParents(t.Context(), commit)
+	return merge.Result, err
+}
+
+func TestSubmitMergeRefusesEveryPathThatTheBranchHasChanged(t *testing.T) {
+	t.Parallel()
+	merger, _ := newMerger(t)
+	workspace := merger.Workspace
+	base := writeCommit(workspace, tree{"edited": "0", "restored": "0"})
+	first := writeCommit(workspace, tree{"edited": "1", "restored": "1"}, base)
+	submitted := writeCommit(workspace, tree{"edited": "1", "restored": "0"}, first)
+	counts := must(treemerge.CountChanges(t.Context(), workspace.Reader, []oid.ID{first, submitted}))
+	for name, test := range map[string]struct {
+		tip      tree
+		expected error
+	}{
+		"another path":       {tree{"edited": "0", "restored": "0", "other": "1"}, nil},
+		"another edit":       {tree{"edited": "2", "restored": "0"}, &treemerge.OverlapError{Path: "edited"}},
+		"an equal edit":      {tree{"edited": "1", "restored": "0"}, &treemerge.OverlapError{Path: "edited", IsIdentical: true}},
+		"the reverted state": {tree{"edited": "0", "restored": "1"}, &treemerge.OverlapError{Path: "restored"}},
+	} {
+		tip := writeCommit(workspace, test.tip, base)
+		merge, err := merger.MergeSubmit(t.Context(), tip, submitted, counts)
+		require.Equal(t, test.expected, err, name)
+		if err == nil {
+			require.Equal(t, writeCommit(workspace, tree{"edited": "1", "restored": "0", "other": "1"}, tip, submitted), merge)
+			require.Equal(t, merge, must(merger.MergeLargeSubmit(t.Context(), tip, submitted, counts)))
+		}
 	}
 }

@@ -14,14 +14,6 @@ func (r RepositoryKeys) CommitCopies(commit oid.ID) Key[[]oid.ID] {
 	return Key[[]oid.ID]{joinKey(tableSubmitted, string(r), "copies") + string(commit[:])}
 }
 
-// CopiedAuthorship names the original of a copied commit with this
-// authorship, which is a text of the fields that "git commit --amend" keeps.
-func (r RepositoryKeys) CopiedAuthorship(authorship string) Key[oid.ID] {
-	const hashSize = 12
-	hash := sha256.Sum256([]byte(authorship))
-	return Key[oid.ID]{joinKey(tableSubmitted, string(r), "authorship") + string(hash[:hashSize])}
-}
-
 // UnauthorizedCommit is a commit of a provisional push that diverged for lack of access.
 type UnauthorizedCommit struct {
 	Commit   oid.ID          `cbor:"1,keyasint"`

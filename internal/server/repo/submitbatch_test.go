@@ -84,3 +84,27 @@ func BenchmarkSubmit(b *testing.B) {
 		}
 	}
 }
+
+func TestConcurrentSubmitsLandAsMergesInFewCommands(t *testing.T) {
+	t.Parallel()
+	const submitCount = 32
+	for _, isAccepted := range []bool{false, true} {
+		replica, base := startMovedBranch(t, api.DefaultBranch, 1)
+		oldTip, commits := replica.getTip(defaultBranchRef), replica.buildSubmits(base, 0, submitCount, isAccepted)
+		replica.proposeDelay = 500 * time.Millisecond
+		replica.commandCount.Store(0)
+
+		replica.submitConcurrently(api.DefaultBranch, commits)
+
+		require.LessOrEqual(t, replica.commandCount.Load(), int64(submitCount/4))
+		git, tip := replica.openMain()
+		var secondParents []oid.ID
+		for tip != oldTip {
+			merge, err := git.ReadCommit(tip)
+			require.NoError(t, err)
+			require.Len(t, merge.Parents, 2)
+			tip, secondParents = merge.Parents[0], append(secondParents, merge.Parents[1])
+		}
+		require.ElementsMatch(t, commits, secondParents)
+	}
+}
