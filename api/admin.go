@@ -75,7 +75,14 @@ type OffboardReply struct {
 	Blocking []BlockingEdits `json:"blocking,omitempty"`
 }
 
-// Repository is the body of POST /api/v1/repos, and the reply to GET {R}.
+// CreateRepositoryRequest is the body of POST /api/v1/repos.
+type CreateRepositoryRequest struct {
+	Name string `json:"name"`
+	// RequiresBase is RepositorySettings.RequiresBase. Nil means true.
+	RequiresBase *bool `json:"requires_base"`
+}
+
+// Repository is the reply to CreateRepositoryRequest and to GET {R}.
 type Repository struct {
 	Name string `json:"name"`
 	RepositorySettings

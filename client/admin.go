@@ -68,7 +68,8 @@ func (c *Client) ListRepositories(ctx context.Context) (repositories []api.Repos
 
 // CreateRepository creates the empty repository that Config.Repository names.
 func (c *Client) CreateRepository(ctx context.Context, settings api.RepositorySettings) (api.Repository, error) {
-	return write[api.Repository](ctx, c, http.MethodPost, repositoriesPath, api.Repository{Name: c.config.Repository, RepositorySettings: settings})
+	request := api.CreateRepositoryRequest{Name: c.config.Repository, RequiresBase: &settings.RequiresBase}
+	return write[api.Repository](ctx, c, http.MethodPost, repositoriesPath, request)
 }
 
 // GetRepository returns the repository's settings.

@@ -73,6 +73,23 @@ func TestRepositoryCanRequireTheBaseRevision(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestNewRepositoryRequiresTheBaseRevisionUnlessThatIsTurnedOff(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	admin := newAdminShell(t, cluster, "a")
+	admin.Run("causald", "repo", "create", "base-default")
+	admin.Run("causald", "repo", "create", "base-optional", "--require-base=false")
+	request, err := http.NewRequest(http.MethodPost, cluster.GetReplica("a").URL+"/api/v1/repos", strings.NewReader(`{"name": "base-api"}`))
+	require.NoError(t, err)
+	request.SetBasicAuth("admin", cluster.Tokens["admin"])
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+
+	list := strings.Join(strings.Fields(admin.Run("causald", "repo", "list")), " ")
+	testcluster.RequireContainsAll(t, list, "base-default true", "base-optional false", "base-api true")
+}
+
 func TestExpiredAndRevokedTokensStopWorking(t *testing.T) {
 	t.Parallel()
 	cluster := addUser(t, testcluster.GetShared(t), "tom", "--label", "laptop")

@@ -112,9 +112,9 @@ func (c *cluster) sendRequest(method, path, body string) []byte {
 }
 
 // createRepository returns the name of a new repository that every user can write.
-func (c *cluster) createRepository() string {
+func (c *cluster) createRepository(requiresBase bool) string {
 	name := fmt.Sprintf("model-%d", c.repositoryCount.Add(1))
-	c.sendRequest(http.MethodPost, "/api/v1/repos", fmt.Sprintf(`{"name": %q}`, name))
+	c.sendRequest(http.MethodPost, "/api/v1/repos", fmt.Sprintf(`{"name": %q, "requires_base": %t}`, name, requiresBase))
 	for user := range c.Tokens {
 		if user != adminName {
 			c.sendRequest(http.MethodPut, "/api/v1/repos/"+name+"/roles/"+user, `{"role": "write"}`)

@@ -68,7 +68,7 @@ func (w *world) setUp(_ *workingCopy, arguments map[string]string) bool {
 	var err error
 	w.directory, err = os.MkdirTemp(w.cluster.directory, "run-")
 	abortOnError(err)
-	repository := w.cluster.createRepository()
+	repository := w.cluster.createRepository(arguments["carol"] != "stock")
 	getURL := func(index int) string { return w.cluster.Replicas[index].URL + "/" + repository + ".git" }
 	w.observer = &observer{
 		cluster: w.cluster, repository: repository, contents: w.contents, shell: w.newShell("observer", adminName),

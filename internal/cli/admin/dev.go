@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
@@ -21,6 +23,7 @@ import (
 const (
 	devStartTimeout    = 5 * time.Minute
 	parentPollInterval = 100 * time.Millisecond
+	clientPackage      = "causal.example/causal/cmd/git-causal"
 )
 
 // goRunDirectoryPattern matches where "go run" puts an executable: a temporary
@@ -51,6 +54,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.ReaderCount, "read-replicas", 0, "`COUNT` of additional non-voting replicas")
 	flags.StringVar(&options.Directory, "data-dir", ".causal-dev", "`DIR` for data, configuration and logs; an existing cluster there restarts, and edits of its configuration are overwritten")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultHTTPPort, fmt.Sprintf("first `PORT` of %d on loopback; 0 selects a free range", devcluster.PortCount))
+	flags.BoolVar(&options.RequiresBase, requireBaseFlag, true, "in a new cluster, "+requireBaseUsage)
 	flags.StringVar(&roundTrips, "rtt", "", "round-trip `TIMES` between replicas, such as a-b=66ms,a-c=81ms,b-c=140ms")
 	return command
 }
@@ -67,6 +71,9 @@ func runDev(command *cobra.Command, options devcluster.Options) error {
 		go cancelWhenParentExits(ctx, cancel, os.Getppid())
 		if options.Executable, err = copyExecutable(executable, filepath.Join(options.Directory, "bin")); err != nil {
 			return fmt.Errorf("copy causald into the data directory: %w", err)
+		}
+		if err := buildClient(ctx, filepath.Dir(options.Executable)); err != nil {
+			return err
 		}
 	}
 
@@ -112,6 +119,16 @@ func copyExecutable(source, directory string) (string, error) {
 	return destination, renameio.WriteFile(destination, content, 0o700)
 }
 
+// buildClient writes git-causal to directory. "go run" has built only causald, whereas a release archive
+// and "go install" put both programs in one directory.
+func buildClient(ctx context.Context, directory string) error {
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", filepath.Join(directory, "git-causal"), clientPackage)
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build %s: %w\n%s", clientPackage, err, output)
+	}
+	return nil
+}
+
 func reportExit(ctx context.Context, command *cobra.Command, replica *devcluster.Replica) {
 	<-replica.Exited()
 	if ctx.Err() == nil {
@@ -125,9 +142,10 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster) {
 	for _, replica := range cluster.Replicas {
 		fmt.Fprintf(output, "  replica %s  %s\n", replica.Name, replica.URL)
 	}
+	fmt.Fprintf(output, "\nIn another terminal, put git causal on the PATH:\n  . %s\n", shellescape.Quote(filepath.Join(cluster.Directory, devcluster.ShellScriptName)))
 	fmt.Fprintln(output, "\nClone from any replica:")
 	for _, user := range devcluster.WriterNames {
-		fmt.Fprintf(output, "  git clone %s %s\n", cluster.GetCloneURL(user), user)
+		fmt.Fprintf(output, "  git causal clone %s %s\n", cluster.GetCloneURL(user), user)
 	}
 	fmt.Fprintf(output, "\nLive locks:  %s/ui/%s/locks\n", cluster.Replicas[0].URL, devcluster.RepositoryName)
 	fmt.Fprintf(output, "Tokens:      %s\n", filepath.Join(cluster.Directory, devcluster.ManifestName))

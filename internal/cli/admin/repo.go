@@ -13,7 +13,10 @@ import (
 	"causal.example/causal/client"
 )
 
-const requireBaseFlag = "require-base"
+const (
+	requireBaseFlag  = "require-base"
+	requireBaseUsage = "refuse lock requests that do not name the working copy's revision, as those of a clone without git causal setup"
+)
 
 func newRepoCommand() *cobra.Command {
 	var remote connection
@@ -35,7 +38,7 @@ func newRepoCommand() *cobra.Command {
 			return err
 		})
 	for _, command := range []*cobra.Command{create, set} {
-		command.Flags().BoolVar(&settings.RequiresBase, requireBaseFlag, false, "refuse lock requests that do not name the working copy's revision")
+		command.Flags().BoolVar(&settings.RequiresBase, requireBaseFlag, true, requireBaseUsage)
 	}
 	command := newGroupCommand("repo", "Manage repositories and roles", create, set,
 		remote.newCommand("list", "List the repositories that you can read", listRepositories),

@@ -140,7 +140,11 @@ type runFunc = func(command *cobra.Command, arguments []string) error
 // inSession adapts an action that needs the current working copy.
 func (a *application) inSession(action func(ctx context.Context, session *artist.Session, arguments []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		session, err := artist.Open(command.Context(), "", a.printer)
+		openSession := artist.OpenWithSetup
+		if command.Hidden {
+			openSession = artist.Open // Git runs such a command, in the middle of its own work.
+		}
+		session, err := openSession(command.Context(), "", a.printer)
 		if err != nil {
 			return err
 		}

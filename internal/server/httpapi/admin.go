@@ -124,8 +124,9 @@ func (h *Handler) listRepositories(call *exchange) (api.RepositoryList, bool, er
 	return h.config.Accounts.ListRepositories(call.ctx, call.caller)
 }
 
-func (h *Handler) createRepository(call *exchange, request api.Repository) (api.Repository, error) {
-	return h.config.Accounts.CreateRepository(call.ctx, call.caller, request)
+func (h *Handler) createRepository(call *exchange, request api.CreateRepositoryRequest) (api.Repository, error) {
+	settings := api.RepositorySettings{RequiresBase: request.RequiresBase == nil || *request.RequiresBase}
+	return h.config.Accounts.CreateRepository(call.ctx, call.caller, api.Repository{Name: request.Name, RepositorySettings: settings})
 }
 
 func (h *Handler) getRepository(call *exchange) (api.Repository, bool, error) {

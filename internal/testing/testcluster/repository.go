@@ -36,6 +36,8 @@ const GitConfigFormat = `[user]
 [lfs]
 	locksverify = false
 	setlockablereadonly = false
+[causal]
+	autosetup = false
 `
 
 var repositoryCount atomic.Int64

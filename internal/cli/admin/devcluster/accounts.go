@@ -56,7 +56,7 @@ func (c *Cluster) CreateRepository(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := admin.CreateRepository(ctx, api.RepositorySettings{}); err != nil && api.GetCode(err) != api.CodeConflict {
+	if _, err := admin.CreateRepository(ctx, api.RepositorySettings{RequiresBase: c.options.RequiresBase}); err != nil && api.GetCode(err) != api.CodeConflict {
 		return err
 	}
 	for _, user := range WriterNames {

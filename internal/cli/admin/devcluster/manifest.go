@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/google/renameio/v2"
 )
 
@@ -17,8 +18,9 @@ import (
 // cluster is ready.
 const ManifestName = "cluster.json"
 
-// urlScriptName is the shell script beside it that sets ALICE_URL and the like.
-const urlScriptName = "urls.sh"
+// ShellScriptName is the script beside it that sets ALICE_URL and the like, and adds
+// the directory of Options.Executable, which also has git-causal, to PATH.
+const ShellScriptName = "urls.sh"
 
 // Manifest tells other programs how to use a running cluster.
 type Manifest struct {
@@ -49,11 +51,11 @@ func (c *Cluster) writeManifest() error {
 			Name: replica.Name, URL: replica.URL, PID: replica.GetPID(), DataDirectory: replica.DataDirectory, Command: replica.Command,
 		})
 	}
-	var script []byte
+	script := fmt.Appendf(nil, "export PATH=%s:\"$PATH\"\n", shellescape.Quote(filepath.Dir(c.options.Executable)))
 	for _, user := range WriterNames {
 		script = fmt.Appendf(script, "%s_URL=%s\n", strings.ToUpper(user), c.GetCloneURL(user))
 	}
-	if err := renameio.WriteFile(filepath.Join(c.Directory, urlScriptName), script, 0o600); err != nil {
+	if err := renameio.WriteFile(filepath.Join(c.Directory, ShellScriptName), script, 0o600); err != nil {
 		return err
 	}
 	return writeJSON(filepath.Join(c.Directory, ManifestName), manifest)

@@ -34,6 +34,8 @@ type Options struct {
 	VoterCount, ReaderCount int
 	// BasePort is the first of PortCount ports. 0 reserves a free range.
 	BasePort int
+	// RequiresBase is api.RepositorySettings.RequiresBase of the repositories that the Cluster creates.
+	RequiresBase bool
 	// RoundTrips delays the links between replicas.
 	RoundTrips []RoundTrip
 	// ProxyAllLinks puts a proxy on links without delay too, so that GetLink

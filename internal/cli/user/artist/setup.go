@@ -51,6 +51,9 @@ type SetupOptions struct {
 	// ReplacesPushHook saves a stock push 3 s in a repository of 2.5M files. It is off by default, because
 	// "git lfs install" then fails. Turn it on for users who push with Git. See journal/artist-cycle.md.
 	ReplacesPushHook bool
+
+	// skipsTokenStorage leaves the user's credential helpers unchanged.
+	skipsTokenStorage bool
 }
 
 // SetupResult is the result of Setup and Clone.
@@ -76,7 +79,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err != nil {
 		return SetupResult{}, err
 	}
-	err = origin.StoreCredentials(ctx, credentials)
+	if !options.skipsTokenStorage {
+		err = origin.StoreCredentials(ctx, credentials)
+	}
 	if errors.Is(err, remote.ErrNotStored) {
 		reporter.Notify(Notice{Kind: NoticeInfo, Message: "Your credential helper did not keep the token. " +
 			"Add it there, or set " + remote.TokenVariable + "; otherwise Git asks for it each time."})
