@@ -22,9 +22,8 @@ type BranchRevision struct {
 	Ref string `json:"ref,omitempty"`
 	// IsRemoval asks instead about the forced update or the deletion that replaced Revision as the tip of Ref.
 	IsRemoval bool `json:"is_removal,omitempty"`
-	// EarlierRemovalCount is the number of such updates that do not count for a query with Ref,
-	// because they preceded the push in question.
-	EarlierRemovalCount int `json:"earlier_removal_count,omitempty"`
+	// AfterSequence limits a query with Ref to the forced updates and deletions with a higher sequence number.
+	AfterSequence uint64 `json:"after_sequence,omitempty"`
 }
 
 // RevisionList is the body of POST {R}/revisions/missing, with at most MaxBatchSize

@@ -17,3 +17,8 @@ func (c *Client) ListMissingRevisions(
 	reply, isStale, err := exchange[api.RevisionList](ctx, c, request)
 	return reply.Revisions, isStale, err
 }
+
+// ListEpochs returns what each restore and recovery has kept.
+func (c *Client) ListEpochs(ctx context.Context) (epochs api.EpochList, isStale bool, err error) {
+	return read[api.EpochList](ctx, c, c.formatAPIPath("/epochs"))
+}

@@ -126,63 +126,6 @@ func TestKnownIssueRewrittenCommitOfARevokedTokenIsPublished(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResendsWaitForEachOtherAfterARetractOrAForcedPush(t *testing.T) {
-	t.Parallel()
-	for name, addLostWork := range map[string]func(alice artist){
-		"retract": func(alice artist) {
-			alice.edit(harbor, "harbor v1")
-			alice.runCausal("retract", harbor)
-		},
-		"forced push": func(alice artist) {
-			alice.RunGit("commit", "--amend", "-m", "Amended")
-			alice.RunGit("push", "--force")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := startSingleReplicaStudio(t)
-			alice := s.joinWithClone("alice", "a")
-			alice.RunGit("switch", "-c", "team")
-			alice.CommitFile("backup.txt", "in the backup\n")
-			alice.RunGit("push", "-u", "origin", "team")
-			restore := s.createBackup()
-			addLostWork(alice)
-			bob := s.joinWithClone("bob", "a")
-			bob.RunGit("switch", "team")
-			for index, author := range []artist{alice, bob, alice} {
-				author.RunGit("pull", "--no-edit")
-				author.CommitFile(notes, strings.Repeat("edit ", index+1)+"\n")
-				author.RunGit("push")
-			}
-			tip := s.getTip("team")
-			restore()
-			require.NotEqual(t, tip, s.getTip("team"))
-
-			for range 2 {
-				aliceOutput, _ := alice.TryRun("git", "causal", "resend")
-				bobOutput, err := bob.TryRun("git", "causal", "resend")
-
-				testcluster.FailIfFixed(t, err == nil, bobOutput)
-				require.Contains(t, aliceOutput, "missing commits of bob")
-				require.Contains(t, bobOutput, "missing commits of alice")
-			}
-		})
-	}
-}
-
-func TestKnownIssueResendOmitsEarlierVersionsOfABranchWhoseSquashWasResentFirst(t *testing.T) {
-	s, alice, bob, restore := startStudioWithLostBranch(t)
-	draft := alice.GetRevision("HEAD~2:" + harbor)
-	bob.runCausal("merge", "--squash", "props")
-	bob.runCausal("submit")
-	restore()
-	bob.runWronglyAccepted("causal", "resend")
-
-	alice.runCausal("resend")
-
-	objects := s.join("carol", "a").RunGit("rev-list", "--objects", "origin/props")
-	testcluster.FailIfFixed(t, strings.Contains(objects, draft), "props has the earlier version")
-}
-
 func TestKnownIssueBranchThatIsResetInPlaceToACommitIDKeepsItsScope(t *testing.T) {
 	alice := newStudio(t).joinWithClone("alice", "a")
 	alice.runCausal("scope", "create", "release")
@@ -243,27 +186,6 @@ func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.
 	}
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "missing on remote")
-}
-
-func TestKnownIssueResendRevivesACommitWhoseRewordedAndRebasedAmendHasLanded(t *testing.T) {
-	s, alice := startStudioWithCutOffClone(t)
-	alice.limitToReplica(s, "c")
-	alice.WriteFile("debug.txt", "debug\n")
-	alice.WriteFile(notes, "new\n")
-	alice.RunGit("add", ".")
-	alice.Run("env", "GIT_AUTHOR_DATE=1700000000 +0000", "GIT_COMMITTER_DATE=1700000000 +0000", "git", "commit", "-m", "Add a note")
-	require.Contains(t, alice.runCausal("submit"), "provisional")
-	bob := s.join("bob", "a")
-	bob.edit(docks, "docks v1")
-	alice.RunGit("config", "--add", "causal.replica", s.cluster.GetReplica("a").URL)
-	alice.RunGit("rm", "debug.txt")
-	alice.RunGit("commit", "--amend", "-m", "Another subject")
-	alice.runCausal("submit")
-
-	alice.runWronglyAccepted("causal", "resend")
-
-	bob.RunGit("pull")
-	testcluster.FailIfFixed(t, !bob.isTracked("debug.txt"), "main lacks the removed file")
 }
 
 func TestKnownIssueRestoreRefusesARetractedNewFileThatIsNotMarkedLockable(t *testing.T) {

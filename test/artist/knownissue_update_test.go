@@ -93,32 +93,6 @@ func TestKnownIssueEditAfterAMixedResetOfItsCarryIsRefused(t *testing.T) {
 	s.expectPushed("main", harbor, "harbor v2")
 }
 
-func TestKnownIssueResendOmitsAPushThatUndidAnotherClonesRemoval(t *testing.T) {
-	t.Parallel()
-	for name, refspec := range map[string]string{"forced push": "+main:feature", "deletion": ":feature"} {
-		t.Run(name, func(t *testing.T) {
-			s := startSingleReplicaStudio(t)
-			alice := s.joinWithClone("alice", "a")
-			alice.RunGit("switch", "-c", "feature")
-			tip := alice.CommitFile("work.txt", "work\n")
-			alice.RunGit("push", "-u", "origin", "feature")
-			s.joinWithClone("alice", "a").RunGit("push", "origin", refspec)
-			restore := s.createBackup()
-			alice.RunGit("push", "origin", "feature")
-			require.Equal(t, tip, s.getTip("feature"))
-			restore()
-
-			output := alice.runCausal("resend")
-
-			testcluster.FailIfFixed(t, strings.Contains(output, "feature"), output)
-			require.NotContains(t, alice.RunGit("ls-remote", "origin"), tip)
-			alice.expectNothingToResend()
-			alice.RunGit("push", "origin", "feature")
-			require.Equal(t, tip, s.getTip("feature"))
-		})
-	}
-}
-
 func TestKnownIssueSubmitWithoutReflogsOfOtherUsersCommitsSucceedsBeforeTheirPushDiverges(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))

@@ -62,7 +62,8 @@ func TestProvisionalPushesAreResentAfterTheirReplicaLosesItsDisk(t *testing.T) {
 	alice.RunExpectingFailure(resendAdvice, "git", "pull", "--rebase")
 	require.Contains(t, alice.RunGit("pull", "--rebase"), "Add a note")
 	alice.expectFile(notes, "submitted\n")
-	alice.runCure(alice.runCausal("status"))
+	require.Contains(t, alice.runCure(alice.runCausal("status")), "No local branch has its commits")
+	alice.runCausal("submit")
 
 	studio.expectPushed("main", notes, "submitted\n")
 	studio.expectPushed("side", "side.txt", "pushed\n")
@@ -139,13 +140,18 @@ func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
 
 	refusal := carol.expectRefusal(exitLocalEdits, "submit")
 	testcluster.RequireContainsAll(t, refusal, "restored to an earlier state", "Rewrite the notes", "alice, bob")
-	require.Contains(t, carol.runCure(refusal), "Commits of alice, bob that are still missing: 3")
+	carolOutput := carol.runCure(refusal)
+	require.Contains(t, carolOutput, "Commits of alice, bob that are still missing from main: 3")
 	carol.expectFile(harbor, "harbor v0")
-	bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase"))
+	bobOutput := bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase"))
+	studio.expectPushed("main", docks, "docks v0")
 	alice.RunGit("fetch")
 	alice.RunGit("rebase")
 	alice.expectFile(harbor, "harbor v2")
 	alice.runCure(alice.runCausal("status"))
+	require.Equal(t, "Edit draft.txt\nEdit "+docks, bob.RunGit("log", "--format=%s", "origin/main..HEAD"))
+	bob.submitUnpushedWork(bobOutput, docks)
+	carol.submitUnpushedWork(carolOutput)
 
 	studio.expectLocks()
 	for _, user := range []artist{alice, bob, carol} {
@@ -155,8 +161,7 @@ func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
 		user.expectFile(notes, "carol\n")
 		user.RunGit("log", "--patch")
 	}
-	require.Equal(t, "Edit draft.txt", bob.RunGit("log", "--format=%s", "origin/main..HEAD"))
-	require.Equal(t, "5", studio.Clone("admin", "a").RunGit("rev-list", "--count", "HEAD"))
+	require.Len(t, strings.Fields(studio.Clone("admin", "a").RunGit("rev-list", "--no-merges", "HEAD")), 6)
 	require.Contains(t, alice.runCausal("resend"), "Nothing to resend")
 }
 
@@ -173,6 +178,22 @@ func TestResendNamesTheAuthorOfAMissingEditThatItBuildsOn(t *testing.T) {
 	studio.expectPushed("main", harbor, "harbor v2")
 	require.NotContains(t, alice.RunGit("pull", "--rebase"), resendAdvice)
 	alice.expectFile(harbor, "harbor v2")
+}
+
+func TestResendDiscardTakesTheMissingCommitsOffTheLocalBranch(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	lostRevision := alice.edit(harbor, "harbor v1")
+	alice.CommitFile("draft.txt", "never pushed\n")
+	restore()
+
+	alice.runCausal("resend", "--discard")
+
+	alice.expectFile(harbor, "harbor v0")
+	alice.expectFile("draft.txt", "never pushed\n")
+	studio.expectPushed("main", harbor, "harbor v0")
+	require.Equal(t, lostRevision, alice.RunGit("for-each-ref", "--format=%(objectname)", "refs/causal/archived"))
+	require.NotContains(t, alice.runCausal("status"), resendAdvice)
 }
 
 func TestResendRecoversWorkThatAStockCloneHasAlreadyDropped(t *testing.T) {
@@ -200,11 +221,9 @@ func TestResendKeepsAnEditThatConflictsWithOneMadeAfterTheRestore(t *testing.T) 
 	restore()
 	studio.join("bob", "a").edit(harbor, "bob's harbor")
 
-	cures := listCures(alice.expectRefusal(exitLocalEdits, "resend"))
+	cures := listCures(alice.runCausal("resend"))
 	alice.expectFile(harbor, "alice's harbor")
 	alice.RunExpectingFailure("git causal rescue", "sh", "-c", cures[0])
-	alice.Run("sh", "-c", cures[1])
-	alice.expectFile(harbor, "bob's harbor")
 	require.Equal(t, lostRevision, alice.RunGit("for-each-ref", "--format=%(objectname)", "refs/causal/archived"))
 	studio.expectPushed("main", harbor, "bob's harbor")
 	studio.expectLocks()
@@ -220,7 +239,7 @@ func TestResendKeepsALostMergeWithoutOtherUsersCommits(t *testing.T) {
 	alice.RunGit("push")
 	restore()
 
-	alice.runCausal("resend")
+	alice.submitUnpushedWork(alice.runCausal("resend"))
 	studio.expectPushed("main", notes, "alice\n")
 	studio.expectPushed("main", "Maps/readme.txt", "changed in the merge\n")
 	studio.expectPushed("main", docks, "docks v0")
@@ -248,7 +267,7 @@ func TestResendMergesNoLockableTextByLine(t *testing.T) {
 	restore()
 	studio.join("bob", "a").edit(notes, seededNotes+"bob\n")
 
-	require.Contains(t, alice.expectRefusal(exitLocalEdits, "resend"), notes)
+	alice.RunExpectingFailure(notes, "sh", "-c", listCures(alice.runCausal("resend"))[0])
 	studio.expectPushed("main", notes, seededNotes+"bob\n")
 	alice.expectFile(notes, "alice\n"+seededNotes)
 }
@@ -278,9 +297,9 @@ func TestResentProvisionalSubmitAddsNothingWhenItsReplicaReturns(t *testing.T) {
 	bob := studio.join("bob", "a")
 	bob.edit(docks, "docks v1")
 	alice.RunGit("config", "--add", "causal.replica", studio.cluster.GetReplica("a").URL)
-	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit"))
+	alice.submitUnpushedWork(alice.runCure(alice.expectRefusal(exitLocalEdits, "submit")))
 	bob.RunGit("pull")
-	bob.RunGit("revert", "--no-edit", "HEAD")
+	bob.CommitFile(notes, seededNotes)
 	bob.RunGit("push")
 
 	studio.cluster.Heal()
@@ -302,7 +321,7 @@ func TestCommitIsMissingFromTheTrunkAlthoughAnotherBranchHasItAgain(t *testing.T
 	bob.RunGit("branch", "-D", "main")
 	bob.edit(crate, "crate v1")
 	restore()
-	bob.runCausal("resend", "--all")
+	bob.runCausal("resend")
 	studio.expectPushed("props", harbor, "harbor v1")
 	studio.expectPushed("main", harbor, "harbor v0")
 
@@ -326,11 +345,9 @@ func TestResendDoesNotForkAFileThatWasMovedAgainAfterTheRestore(t *testing.T) {
 	moveHarbor(studio.joinWithClone("bob", "a"), "Bay/Harbor.umap")
 	tip := studio.getTip("main")
 
-	refusal := alice.expectRefusal(exitLocalEdits, "resend")
+	output := alice.runCausal("resend")
 
-	require.Contains(t, refusal, harbor)
-	// The advised merge has the same two moves.
-	_, _ = alice.TryRun("sh", "-c", listCures(refusal)[0])
+	alice.RunExpectingFailure(harbor, "sh", "-c", listCures(output)[0])
 	require.Equal(t, tip, studio.getTip("main"))
 	alice.expectFile("Port/Harbor.umap", "the harbor, saved as Port/Harbor.umap")
 }

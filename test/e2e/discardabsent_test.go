@@ -88,7 +88,9 @@ func TestTrunkWithALostTipTakesPushesAfterARecoveryDiscardsIt(t *testing.T) {
 	admin.Run("causald", "backup", "backup")
 
 	// The clone that has the commits turns up late.
-	w.alice.RunGit("causal", "resend")
+	require.Contains(t, w.alice.RunGit("causal", "resend"), "unpushed work on main")
+	w.alice.RunGit("causal", "lock", newPath)
+	w.alice.RunGit("causal", "submit")
 	bob.RunGit("pull")
 	require.Equal(t, "last lost draft", bob.ReadFile(mapPath))
 	require.Equal(t, "rebuilt by the server\n", bob.ReadFile("Submitted.txt"))
@@ -178,13 +180,13 @@ func TestDiscardIsRefusedIfAScopeBeginsAtALostCommit(t *testing.T) {
 	require.Contains(t, runRecover(t, cluster, "a"), w.alice.GetRevision("HEAD")+", the tip of refs/heads/main")
 }
 
-func TestResendRepeatsADiscardedForcedUpdate(t *testing.T) {
+func TestResendListsADiscardedForcedUpdate(t *testing.T) {
 	t.Parallel()
 	testcluster.BuildProgram(t, "git-causal")
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	w := startWorkload(t, cluster, "a")
 	w.alice.RunGit("switch", "-c", "feature")
-	earlierTip := w.alice.CommitFile("Removed.txt", "removed before the loss\n")
+	w.alice.CommitFile("Removed.txt", "removed before the loss\n")
 	w.alice.RunGit("push", "--set-upstream", "origin", "feature")
 	w.alice.RunGit("reset", "--hard", w.revision)
 	servedTip := w.alice.CommitFile("Secret.txt", "secret\n")
@@ -193,19 +195,20 @@ func TestResendRepeatsADiscardedForcedUpdate(t *testing.T) {
 	loseBranchPushes(t, cluster, w, "feature", servedTip, func() { w.alice.RunGit("push", "--force") })
 	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
 	cluster.Restart("a")
-	removals := []api.BranchRevision{
-		{Ref: "refs/heads/feature", Revision: earlierTip, IsRemoval: true}, {Ref: "refs/heads/feature", Revision: servedTip, IsRemoval: true},
-	}
-	missing, _, err := w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
+	epochs, _, err := w.NewClient("alice", "a").ListEpochs(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, removals[1:], missing)
+	require.Equal(t, []string{"refs/heads/feature"}, epochs.Ended[0].RewoundRefs)
 
-	w.alice.RunGit("causal", "resend")
+	w.alice.Run("sh", "-c", findPushAdvice(w.alice.RunGit("causal", "resend")))
 
 	require.Equal(t, "Large.txt", w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature"))
-	missing, _, err = w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
-	require.NoError(t, err)
-	require.Empty(t, missing)
+}
+
+// findPushAdvice returns the first advised command in output that is a push.
+func findPushAdvice(output string) string {
+	_, advice, _ := strings.Cut(output, "  git push")
+	advice, _, _ = strings.Cut(advice, "\n")
+	return "git push" + advice
 }
 
 func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
@@ -239,7 +242,7 @@ func TestDiscardReportsADeletedBranchThatALostCommitHadMerged(t *testing.T) {
 
 // findFetchAdvice returns the first advised command in output that begins with a fetch.
 func findFetchAdvice(output string) string {
-	_, advice, _ := strings.Cut(output, "  git fetch")
+	_, advice, _ := strings.Cut(output, "\n  git fetch")
 	advice, _, _ = strings.Cut(advice, "\n")
 	return "git fetch" + advice
 }
@@ -298,8 +301,9 @@ func TestDiscardDoesNotAdviseMergingACommitThatAForcedUpdateRemoved(t *testing.T
 	}
 }
 
-func TestDiscardKeepsAForcedUpdateThatPrecedesTheServedTip(t *testing.T) {
+func TestResendListsNoForcedUpdateThatPrecedesTheServedTip(t *testing.T) {
 	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	w := startWorkload(t, cluster, "a")
 	w.alice.RunGit("switch", "-c", "feature")
@@ -312,13 +316,11 @@ func TestDiscardKeepsAForcedUpdateThatPrecedesTheServedTip(t *testing.T) {
 	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
 
 	cluster.Restart("a")
-	removals := []api.BranchRevision{{Ref: "refs/heads/feature", Revision: servedTip, IsRemoval: true}}
-	missing, _, err := w.NewClient("alice", "a").ListMissingRevisions(t.Context(), removals)
-	require.NoError(t, err)
-	require.Empty(t, missing)
+	require.NotContains(t, w.alice.RunGit("causal", "resend"), "forced push")
+	require.Equal(t, w.alice.GetRevision("HEAD"), w.Clone("bob", "a").GetRevision("origin/feature"))
 }
 
-func TestKnownIssueResendLeavesTheCommitsOfABranchWhoseDeletionADiscardUndid(t *testing.T) {
+func TestResendListsADeletionThatADiscardUndid(t *testing.T) {
 	t.Parallel()
 	testcluster.BuildProgram(t, "git-causal")
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
@@ -335,14 +337,16 @@ func TestKnownIssueResendLeavesTheCommitsOfABranchWhoseDeletionADiscardUndid(t *
 	require.Contains(t, runRecover(t, cluster, "a", "--discard-absent"), "refs/heads/feature is back at "+servedTip)
 	cluster.Restart("a")
 
-	output, _ := w.alice.TryRun("git", "causal", "resend")
+	output := w.alice.RunGit("causal", "resend")
 
-	changedPaths := w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature")
-	require.Contains(t, changedPaths, "Large.txt", output)
-	testcluster.FailIfFixed(t, !strings.Contains(changedPaths, "Removed.txt"), output)
+	require.Contains(t, output, "lost your deletion of refs/heads/feature")
+	require.Equal(t, servedTip, w.Clone("bob", "a").GetRevision("origin/feature"))
+	w.alice.Run("sh", "-c", findPushAdvice(output))
+	w.alice.RunGit("causal", "submit")
+	require.Equal(t, "Large.txt", w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature"))
 }
 
-func TestKnownIssueDiscardDoesNotNameRewoundCommitsThatAnotherBranchHas(t *testing.T) {
+func TestDiscardNamesRewoundCommitsThatAnotherBranchHasOrHad(t *testing.T) {
 	t.Parallel()
 	testcluster.BuildProgram(t, "git-causal")
 	for _, name := range []string{"existing branch", "forced push"} {
@@ -362,7 +366,7 @@ func TestKnownIssueDiscardDoesNotNameRewoundCommitsThatAnotherBranchHas(t *testi
 			cluster.Restart("a")
 
 			require.Contains(t, output, "refs/heads/main is back at "+w.revision)
-			testcluster.FailIfFixed(t, strings.Contains(output, storedTip), output)
+			require.Contains(t, output, storedTip)
 			require.NoFileExists(t, w.Clone("bob", "a").GetPath("Stored.txt"))
 			w.alice.RunGit("causal", "resend")
 			require.Equal(t, "stored\n", w.Clone("bob", "a").ReadFile("Stored.txt"))

@@ -122,6 +122,10 @@ func printDiscard(output io.Writer, discard recovery.Discard) {
 			outcome = "is deleted"
 		}
 		fmt.Fprintf(output, "Discarded: commit %s of repository %s; %s %s\n", rewind.LostTip, discard.Repository, rewind.Ref, outcome)
+		for _, tip := range rewind.LaterTips {
+			fmt.Fprintf(output, "  It may also have had commits up to %s, which another branch has or had. List them:\n"+
+				"    git fetch origin %[1]s && git log --graph %s..%[1]s\n", tip, rewind.NewTip)
+		}
 	}
 	for _, tip := range discard.KeptTips {
 		fmt.Fprintf(output, "Kept: commit %s of repository %s is on no branch. List it and its kept ancestors:\n"+

@@ -24,3 +24,7 @@ func (h *Handler) listMissingRevisions(call *exchange, request api.RevisionList)
 	call.markStale(isStale)
 	return reply, err
 }
+
+func (h *Handler) listEpochs(call *exchange) (api.EpochList, bool, error) {
+	return h.config.Repo.ListEpochs(call.ctx, call.getRepoRequest())
+}

@@ -82,6 +82,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"PUT " + repositoryRoot + "/scopes/patterns", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.SetPatterns)},
 		{"POST " + repositoryRoot + "/scopes/archive", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.ArchiveScope)},
 		{"POST " + repositoryRoot + "/revisions/missing", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.listMissingRevisions)},
+		{"GET " + repositoryRoot + "/epochs", accessRead, gates.batch, serveQuery(h.listEpochs)},
 		{"GET " + repositoryRoot + "/diverged", accessRead, gates.batch, serveQuery(h.listDiverged)},
 		{"GET " + repositoryRoot + "/audit", accessRead, gates.batch, serveQuery(h.listAudit)},
 

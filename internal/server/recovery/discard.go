@@ -34,6 +34,9 @@ type Discard struct {
 type Rewind struct {
 	Ref             string
 	LostTip, NewTip oid.ID
+	// LaterTips are the other stored tips in the branch's scope that descend from NewTip. The branch
+	// may have been fast-forwarded to any of their commits before LostTip: the state has no history of a ref.
+	LaterTips []oid.ID
 }
 
 // discarder removes from the state each mention of a commit that the store lacks, as if its push had not arrived.
@@ -66,12 +69,18 @@ func (j *job) discardLostCommits(ctx context.Context, objects *objectsync.Servic
 		})
 	}
 	err := j.store.TryEditInitialState(func(txn *state.Txn) error {
+		ended, _ := state.EndedEpochKey(j.endedEpoch).Get(txn)
+		ended.RewoundRefs = map[string][]string{}
 		for _, d := range discarders {
 			d.txn = txn
 			if err := d.editState(ctx); err != nil {
 				return fmt.Errorf("repository %s: %w", d.Repository, err)
 			}
+			for _, rewind := range d.Rewinds {
+				ended.RewoundRefs[d.Repository] = append(ended.RewoundRefs[d.Repository], rewind.Ref)
+			}
 		}
+		state.EndedEpochKey(j.endedEpoch).Put(txn, ended)
 		return nil
 	})
 	if err != nil {
@@ -97,13 +106,13 @@ func (d *discarder) editState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.markUndoneRemovals(); err != nil {
-		return err
-	}
 	if d.DeletedBranches, err = d.listDeletedBranches(); err != nil {
 		return err
 	}
 	d.ForcedRefs = d.listForcedRefs()
+	if err := d.findLaterTips(roots); err != nil {
+		return err
+	}
 	isReachable, err := d.retireUnreachableCommits(ctx, roots)
 	if err != nil {
 		return err
@@ -144,45 +153,27 @@ func (d *discarder) rewindRefs() (roots []oid.ID, _ error) {
 	return roots, nil
 }
 
-// markUndoneRemovals marks the forced updates and deletions of each rewound ref that came after its NewTip, so that clones repeat them.
-// The ref mirror has no sequence numbers: the first of them is taken to be the newest removal whose old tip contains NewTip.
-// A fast-forward may have restored NewTip after that one, so the marks begin at the oldest of them with a lost old or new tip.
-func (d *discarder) markUndoneRemovals() error {
-	newTips, laterSequences := map[string]oid.ID{}, map[string][]uint64{}
-	undoneSequences := map[string][]uint64{}
-	for _, rewind := range d.Rewinds {
-		newTips[rewind.Ref] = rewind.NewTip
-	}
-	for entry := range d.txn.GetView().ScanAudit(d.Repository, 0) {
-		newTip := newTips[entry.Ref]
-		if newTip.IsZero() {
+// findLaterTips fills Rewind.LaterTips from roots, the tips of the refs and the retired ones.
+func (d *discarder) findLaterTips(roots []oid.ID) error {
+	for index, rewind := range d.Rewinds {
+		branch, isBranch := d.keys.Branch(rewind.Ref).Get(d.txn)
+		if !isBranch {
 			continue
 		}
-		oldTip, err := oid.Parse(entry.OldTip)
-		if err != nil {
-			return err
-		}
-		isContained := oldTip == newTip
-		if !isContained && strings.HasSuffix(entry.Detail, newTip.String()) {
-			delete(newTips, entry.Ref) // This forced update has set the ref to newTip, so it and the older ones are in effect.
-			continue
-		}
-		if !isContained && !d.isLost(oldTip) && strings.HasPrefix(entry.Ref, state.BranchPrefix) {
-			if isContained, err = d.git.IsAncestor(newTip, oldTip); err != nil {
+		for _, root := range roots {
+			_, isInScope := d.keys.Membership(branch.Scope, root).Get(d.txn)
+			isListed := slices.Contains(d.Rewinds[index].LaterTips, root) ||
+				slices.ContainsFunc(d.DeletedBranches, func(deleted state.Ref) bool { return deleted.Tip == root })
+			if !isInScope || isListed || root == rewind.NewTip {
+				continue
+			}
+			isDescendant, err := d.git.IsAncestor(rewind.NewTip, root)
+			if err != nil {
 				return err
 			}
-		}
-		laterSequences[entry.Ref] = append(laterSequences[entry.Ref], entry.Sequence)
-		// The Detail of a forced update ends with its new tip, and that of a deletion with its old tip.
-		lastTip, err := oid.Parse(entry.Detail[strings.LastIndexByte(entry.Detail, ' ')+1:])
-		if d.isLost(oldTip) || err == nil && d.isLost(lastTip) {
-			undoneSequences[entry.Ref] = laterSequences[entry.Ref]
-		}
-		if isContained {
-			for _, sequence := range undoneSequences[entry.Ref] {
-				d.keys.UndoneRemoval(entry.Ref, sequence).Put(d.txn, state.Marker{})
+			if isDescendant {
+				d.Rewinds[index].LaterTips = append(d.Rewinds[index].LaterTips, root)
 			}
-			delete(newTips, entry.Ref)
 		}
 	}
 	return nil

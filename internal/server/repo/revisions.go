@@ -122,8 +122,6 @@ type oldTipsByRef map[string][]removedTip
 type removedTip struct {
 	id       oid.ID
 	sequence uint64
-	// isByCaller reports that the user who asks has made the removal.
-	isByCaller bool
 }
 
 // listOldTips reads the whole audit log, so callers first check that the ref can have an entry.
@@ -131,7 +129,7 @@ func (s *session) listOldTips() oldTipsByRef {
 	oldTips := oldTipsByRef{}
 	for entry := range s.view.ScanAudit(s.request.Repository, 0) {
 		if tip, err := oid.Parse(entry.OldTip); err == nil {
-			oldTips[entry.Ref] = append(oldTips[entry.Ref], removedTip{tip, entry.Sequence, entry.Actor == s.request.Caller.Name})
+			oldTips[entry.Ref] = append(oldTips[entry.Ref], removedTip{tip, entry.Sequence})
 		}
 	}
 	return oldTips
@@ -141,16 +139,9 @@ func (h *history) isOldTip(pushed api.BranchRevision, id oid.ID, listOldTips fun
 	if _, isRetired := h.keys.RetiredTip(id).Get(h.view); !isRetired {
 		return false
 	}
-	removalCount := 0
-	for _, oldTip := range listOldTips()[pushed.Ref] {
-		if oldTip.id != id {
-			continue
-		}
-		if _, isUndone := h.keys.UndoneRemoval(pushed.Ref, oldTip.sequence).Get(h.view); !isUndone {
-			removalCount++
-		}
-	}
-	return removalCount > max(pushed.EarlierRemovalCount, 0)
+	return slices.ContainsFunc(listOldTips()[pushed.Ref], func(oldTip removedTip) bool {
+		return oldTip.id == id && oldTip.sequence > pushed.AfterSequence
+	})
 }
 
 // hasRefHad reports whether pushed.Ref has id, or had it before a forced update or a deletion.
@@ -175,20 +166,16 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 			return isContained, err
 		}
 	}
-	if _, wasReplaced := h.keys.BranchDeletion(refName).Get(h.view); !wasReplaced && isBranchRef(refName) {
+	if h.keys.BranchDeletion(refName).GetVersion(h.view) <= pushed.AfterSequence && isBranchRef(refName) {
 		return false, nil
 	}
-	removalCount := 0
 	for _, oldTip := range listOldTips()[refName] {
-		if _, isRetired := h.keys.RetiredTip(oldTip.id).Get(h.view); !isRetired {
-			continue // A recovery has discarded it.
+		// A recovery has discarded an old tip that is not retired.
+		if _, isRetired := h.keys.RetiredTip(oldTip.id).Get(h.view); !isRetired || oldTip.sequence <= pushed.AfterSequence {
+			continue
 		}
-		isContained, err := isCommitAncestor(h, id, oldTip.id)
-		if isContained {
-			removalCount++
-		}
-		if err != nil || isContained && !oldTip.isByCaller || removalCount > max(pushed.EarlierRemovalCount, 0) {
-			return err == nil, err
+		if isContained, err := isCommitAncestor(h, id, oldTip.id); err != nil || isContained {
+			return isContained, err
 		}
 	}
 	return false, nil

@@ -228,11 +228,6 @@ func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
 	return r.epoch("deletion", refName)
 }
 
-// UndoneRemoval exists if a recovery has undone the forced update or deletion of refName whose audit entry has this sequence number.
-func (r RepositoryKeys) UndoneRemoval(refName string, sequence uint64) Key[Marker] {
-	return r.epoch("undone", refName, strconv.FormatUint(sequence, 10))
-}
-
 // ScopeOverride exists if a replay at replicaName created refName in a scope other than the journaled one.
 // deletionVersion is the version of BranchDeletion at that time.
 func (r RepositoryKeys) ScopeOverride(refName, replicaName string, deletionVersion uint64) Key[Marker] {

@@ -30,67 +30,17 @@ type missingWork struct {
 	// commits are its ancestors that a majority does not have either. There are none if
 	// another branch has the commit, so that only the creation or a fast-forward of Branch is missing.
 	commits []workcopy.CommitSummary
-	// own and foreign are the user's and others' commits, except merges, of which the branch has no copy.
-	own, foreign []workcopy.CommitSummary
-	// lacksOwnMerge reports a merge of the user's of which the branch has no copy.
-	lacksOwnMerge bool
-	isOwn         func(workcopy.CommitSummary) bool
-	// branchCommits are the branch's commits that Commit lacks, and that are no copy of one of commits.
-	branchCommits []workcopy.CommitSummary
-	// rebuilt are the ancestors of Commit that the server has rebuilt on Branch, so that no remote-tracking ref has them.
-	rebuilt []workcopy.CommitSummary
-	// absentDrafts are the older versions in the commits to send whose blobs the clone lacks.
-	absentDrafts []workcopy.File
+	// isOwn has those of commits that the user has committed, or that a push of this clone brought to Branch.
+	isOwn map[oid.ID]bool
 }
 
-// classifyCommits sets w.own, w.foreign, w.lacksOwnMerge and w.branchCommits, given the branch's tip on the server, which may be zero.
-func (w *missingWork) classifyCommits(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID) error {
-	candidates := map[string][]oid.ID{}
-	var laterCommits []workcopy.CommitSummary
-	if !tip.IsZero() {
-		var err error
-		if laterCommits, err = workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1); err != nil {
-			return err
-		}
-		for _, commit := range slices.Backward(laterCommits) {
-			candidates[commit.CopyKey] = append(candidates[commit.CopyKey], commit.ID)
-		}
-	}
-	w.own, w.foreign, w.lacksOwnMerge = nil, nil, false
-	for _, commit := range slices.Backward(w.commits) {
-		switch index, err := w.findCopy(ctx, workingCopy, commit.ID, tip, candidates[commit.CopyKey]); {
-		case err != nil:
-			return err
-		case index >= 0:
-			candidates[commit.CopyKey] = slices.Delete(candidates[commit.CopyKey], index, index+1)
-		case len(commit.Parents) > 1:
-			w.lacksOwnMerge = w.lacksOwnMerge || w.isOwn(commit)
-		case w.isOwn(commit):
-			w.own = append(w.own, commit)
-		default:
-			w.foreign = append(w.foreign, commit)
-		}
-	}
-	w.branchCommits = slices.DeleteFunc(laterCommits, func(commit workcopy.CommitSummary) bool {
-		return !slices.Contains(candidates[commit.CopyKey], commit.ID)
-	})
-	return nil
+// listCommits returns the user's or the others' missing commits, except merges.
+func (w *missingWork) listCommits(isOwn bool) []workcopy.CommitSummary {
+	return slices.DeleteFunc(selectNonMerges(w.commits), func(commit workcopy.CommitSummary) bool { return w.isOwn[commit.ID] != isOwn })
 }
 
-// findCopy returns the index of the first of candidates, ancestors of tip, that makes the changes of original, or -1.
-// An amended commit has the same author, time and subject too. A copy may omit an older version of a file
-// whose last version is on the branch.
-func (w *missingWork) findCopy(ctx context.Context, workingCopy *workcopy.Copy, original, tip oid.ID, candidates []oid.ID) (int, error) {
-	hasLastVersion := func(path string) bool {
-		versions, err := workingCopy.LookUpVersions(path, w.Commit, tip)
-		return err == nil && versions[0] == versions[1]
-	}
-	for index, candidate := range candidates {
-		if isCopy, err := workingCopy.IsCopyOf(ctx, candidate, original, hasLastVersion); err != nil || isCopy {
-			return index, err
-		}
-	}
-	return -1, nil
+func selectNonMerges(commits []workcopy.CommitSummary) []workcopy.CommitSummary {
+	return slices.DeleteFunc(slices.Clone(commits), func(commit workcopy.CommitSummary) bool { return len(commit.Parents) > 1 })
 }
 
 // keepProvisionalPush protects revision, whose push to refName was accepted as provisional.
@@ -138,9 +88,9 @@ func (s *Session) notifyMissingWork(missing []missingWork) {
 	if epoch := s.remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
 		return
 	}
-	if record, _ := s.store.ReadPushRecord(); record.CountLost() > 0 { // Resend reports a corrupt record.
+	if record, _ := s.store.ReadPushRecord(); record.CountLostManualSteps() > 0 { // Resend reports a corrupt record.
 		s.reporter.Notify(Notice{Kind: NoticeMissing, Message: fmt.Sprintf("The server was restored to an earlier state. "+
-			"Your tags, forced pushes, deletions and retracts that it lost: %d\nRepeat them:  git causal resend", record.CountLost())})
+			"Your tags, forced pushes, deletions and retracts that it lost: %d\nList their commands:  git causal resend", record.CountLostManualSteps())})
 	}
 }
 
@@ -170,7 +120,7 @@ func (s *Session) RecoverFromRestore(ctx context.Context, err error) bool {
 func (s *Session) RefuseMissingWork(ctx context.Context) error {
 	missing, _, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.
 	isOwnOnBranch := func(work missingWork) bool {
-		return work.Branch == s.workingCopy.Branch && (len(work.own) > 0 || len(work.commits) == 0)
+		return work.Branch == s.workingCopy.Branch && (len(work.listCommits(true)) > 0 || len(work.commits) == 0)
 	}
 	if !slices.ContainsFunc(missing, isOwnOnBranch) {
 		return nil
@@ -229,16 +179,12 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 			return nil, false, err
 		}
 	}
-	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record}
-	if missing, err = check.run(ctx, kept, isRestored); err != nil {
+	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record, kept: kept, isRestored: isRestored}
+	if missing, err = check.run(ctx); err != nil {
 		return nil, false, err
 	}
 	if isRestored {
 		err = s.workingCopy.Git.WriteConfig(ctx, epochKey, epoch)
-	}
-	// Only a branch that has a kept ref is asked about by name, which reveals the commits that the server has rebuilt on it.
-	if err == nil && slices.ContainsFunc(missing, func(work missingWork) bool { return !check.isUsed(work.Branch) }) {
-		missing, err = s.recheckKeptRefs(ctx, check.record)
 	}
 	if err == nil && check.isRewound {
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
@@ -246,20 +192,21 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 	return missing, check.isRewound, err
 }
 
-func (s *Session) recheckKeptRefs(ctx context.Context, record lockview.PushRecord) ([]missingWork, error) {
-	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
-	if err != nil {
-		return nil, err
+// archiveWork ends the reports of work and of its lost pushes, and leaves its commits in the clone.
+func (s *Session) archiveWork(ctx context.Context, work missingWork) (archivedName string, _ error) {
+	graph := newCommitGraph(ctx, s.workingCopy)
+	err := s.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+		record.SettleUpdates(func(update lockview.RefUpdate) bool {
+			pushed := cmp.Or(update.Submitted, update.NewTip)
+			return update.IsFastForward() && update.GetBranch() == work.Branch && graph.FindMergeBase(pushed, work.Commit) == pushed
+		})
+	})
+	if err = cmp.Or(err, graph.err); err != nil {
+		return "", err
 	}
-	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record}
-	return check.run(ctx, kept, false)
-}
-
-// archiveKeptRef ends the reports of kept, and leaves its commits in the clone.
-func archiveKeptRef(ctx context.Context, git gitcli.Runner, kept workcopy.KeptRef) (archivedName string, err error) {
-	oldName := kept.GetName()
-	kept.Kind = workcopy.KeptArchived
-	return kept.GetName(), workcopy.WriteRefs(ctx, git, map[string]oid.ID{oldName: oid.Zero, kept.GetName(): kept.Commit})
+	oldName := work.GetName()
+	work.Kind = workcopy.KeptArchived
+	return work.GetName(), workcopy.WriteRefs(ctx, s.workingCopy.Git, map[string]oid.ID{oldName: oid.Zero, work.GetName(): work.Commit})
 }
 
 // archiveRescuedWork archives the missing work that a rescue has rewritten by moving the current branch from oldTip
@@ -270,25 +217,16 @@ func (s *Session) archiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID)
 		if work.Branch != s.workingCopy.Branch && work.Branch != s.workingCopy.GetUpstream(s.workingCopy.Branch) {
 			continue
 		}
-		wasContained, oldError := work.isContainedIn(ctx, s.workingCopy, oldTip)
-		isContained, newError := work.isContainedIn(ctx, s.workingCopy, newTip)
+		wasContained, oldError := s.workingCopy.IsAncestor(ctx, work.Commit, oldTip)
+		isContained, newError := s.workingCopy.IsAncestor(ctx, work.Commit, newTip)
 		if err = cmp.Or(oldError, newError); err == nil && wasContained && !isContained {
-			_, err = archiveKeptRef(ctx, s.workingCopy.Git, work.KeptRef)
+			_, err = s.archiveWork(ctx, work)
 		}
 		if err != nil {
 			break
 		}
 	}
 	return err
-}
-
-// isContainedIn reports whether tip has each of the user's commits in w, or a copy. It classifies the commits again.
-func (w *missingWork) isContainedIn(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID) (bool, error) {
-	if isAncestor, err := workingCopy.IsAncestor(ctx, w.Commit, tip); err != nil || isAncestor {
-		return isAncestor, err
-	}
-	err := w.classifyCommits(ctx, workingCopy, tip)
-	return len(w.own) == 0 && !w.lacksOwnMerge, err
 }
 
 func describeMissingWork(missing []missingWork) string {
@@ -313,25 +251,19 @@ func describeMissingWork(missing []missingWork) string {
 }
 
 func (w *missingWork) describe() []string {
-	branch := explain.FormatName(w.Branch)
+	branch, own, foreign := explain.FormatName(w.Branch), w.listCommits(true), w.listCommits(false)
 	var lines []string
-	if len(w.own) > 0 {
-		lines = append(lines, fmt.Sprintf("Your commits that are missing from %s: %d", branch, len(w.own)))
+	if len(own) > 0 {
+		lines = append(lines, fmt.Sprintf("Your commits that are missing from %s: %d", branch, len(own)))
 	}
-	for _, commit := range w.own[:min(len(w.own), maxListedCommits)] {
+	for _, commit := range own[:min(len(own), maxListedCommits)] {
 		lines = append(lines, fmt.Sprintf("  %.12s %s", commit.ID, explain.FormatName(commit.Subject)))
 	}
-	if len(w.foreign) > 0 {
-		lines = append(
-			lines,
-			fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(w.foreign), branch, len(w.foreign)),
-		)
-	}
-	if len(lines) == 0 && (len(w.commits) == 0 || w.lacksOwnMerge) {
-		lines = append(lines, fmt.Sprintf("The push of %.12s to %s is missing.", w.Commit, branch))
+	if len(foreign) > 0 {
+		lines = append(lines, fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(foreign), branch, len(foreign)))
 	}
 	if len(lines) == 0 {
-		lines = append(lines, "Your copy of "+branch+" has commits that the server has replaced.")
+		lines = append(lines, fmt.Sprintf("The push of %.12s to %s is missing.", w.Commit, branch))
 	}
 	return lines
 }

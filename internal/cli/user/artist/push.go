@@ -108,7 +108,7 @@ func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushReques
 			notices = append(notices, message)
 		}
 	}
-	s.recordAcceptedPush(ctx, request, result, revision)
+	s.recordAcceptedPush(ctx, request, result)
 	s.notifyInfo(notices...)
 	return revision, nil
 }

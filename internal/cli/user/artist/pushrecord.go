@@ -18,20 +18,33 @@ import (
 // The push has landed, so a failure is only reported.
 func recordUpdates(store *lockview.Store, reporter Reporter, report remote.PushReport, updates ...lockview.RefUpdate) {
 	ledger, ledgerError := store.ReadLedger()
+	acknowledgement, submitOldTip := api.ParseAcknowledgement(report.Messages)
 	err := store.UpdatePushRecord(func(record *lockview.PushRecord) {
 		for _, update := range updates {
 			if branch, isSubmit := strings.CutPrefix(update.Ref, api.SubmitRefPrefix); isSubmit {
-				update.Ref = api.BranchRefPrefix + branch
+				update = resolveSubmit(branch, update.NewTip, submitOldTip, report)
 			}
 			if branch, isBranch := strings.CutPrefix(update.Ref, api.BranchRefPrefix); isBranch {
 				scope, createsScope := report.GetScope(branch)
 				update.Scope, update.CreatesScope = cmp.Or(scope, ledger.Scopes[branch]), createsScope
 			}
-			update.Time = time.Now()
+			update.Acknowledgement, update.Options, update.Time = acknowledgement, report.ListChoices(), time.Now()
 			record.AddUpdate(update)
 		}
 	})
 	reportRecordFailure(reporter, cmp.Or(err, ledgerError))
+}
+
+// resolveSubmit returns the update of branch that the accepted submit of commit has made. oldTip is empty if the submit was a repetition.
+func resolveSubmit(branch string, commit oid.ID, oldTip string, report remote.PushReport) lockview.RefUpdate {
+	update := lockview.RefUpdate{Ref: api.BranchRefPrefix + branch, NewTip: cmp.Or(report.FindSubmittedRevision(), commit)}
+	if update.NewTip != commit {
+		update.Submitted = commit
+	}
+	if parsed, err := oid.Parse(oldTip); err == nil {
+		update.OldTip, update.HasOldTip = parsed, true
+	}
+	return update
 }
 
 func reportRecordFailure(reporter Reporter, err error) {
@@ -41,8 +54,8 @@ func reportRecordFailure(reporter Reporter, err error) {
 	}
 }
 
-// recordAcceptedPush records request, which the server has accepted as revision.
-func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult, revision oid.ID) {
+// recordAcceptedPush records request, which the server has accepted.
+func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult) {
 	report := remote.PushReport{Options: request.Options, Messages: result.Messages}
 	if branch, isBranch := strings.CutPrefix(request.Ref, api.BranchRefPrefix); isBranch && branch == s.workingCopy.Branch {
 		s.workingCopy.RecordScope(ctx, branch, report.FindNewBranchScope(branch))
@@ -51,7 +64,11 @@ func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushR
 	}
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
-		recordUpdates(s.store, s.reporter, report, lockview.RefUpdate{Ref: request.Ref, NewTip: revision, RemovedTip: request.ReplacedTip})
+		accepted := remote.AcceptedRef{Source: request.Commit.String(), Ref: request.Ref, OldTip: request.ReplacedTip}
+		update, err := resolveAcceptedRef(context.WithoutCancel(ctx), s.workingCopy, accepted)
+		if reportRecordFailure(s.reporter, err); err == nil {
+			recordUpdates(s.store, s.reporter, report, update)
+		}
 	}
 }
 
@@ -106,13 +123,13 @@ func trackUpdate(ctx context.Context, workingCopy *workcopy.Copy, update lockvie
 }
 
 func resolveAcceptedRef(ctx context.Context, workingCopy *workcopy.Copy, accepted remote.AcceptedRef) (lockview.RefUpdate, error) {
-	update := lockview.RefUpdate{Ref: accepted.Ref, RemovedTip: accepted.OldTip}
+	update := lockview.RefUpdate{Ref: accepted.Ref, OldTip: accepted.OldTip, HasOldTip: true, RemovedTip: accepted.OldTip}
 	if accepted.Source == "" {
 		return update, nil
 	}
 	var err error
 	update.NewTip, err = oid.Parse(accepted.Source)
-	if err != nil || accepted.OldTip.IsZero() || strings.HasPrefix(accepted.Ref, tagRefPrefix) {
+	if err != nil || accepted.OldTip.IsZero() || !update.IsBranch() {
 		return update, err
 	}
 	isFastForward, err := workingCopy.IsAncestor(ctx, accepted.OldTip, update.NewTip)

@@ -3,6 +3,7 @@ package artist
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"causal.example/causal/api"
@@ -12,34 +13,31 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-const (
-	// maxReflogLength bounds the earlier tips of one branch that a check sends.
-	maxReflogLength = 2000
-	// walkBatchSize is the number of further ancestors that one request asks about.
-	walkBatchSize = 1000
-)
+// maxReflogLength bounds the earlier tips of one branch that a check sends.
+const maxReflogLength = 2000
 
 // refCheck is one comparison of the clone's record of pushed commits with the server.
 //
-// It establishes three invariants. A missing tip that the clone pushed, that has the user's commits, or that a
-// local branch follows, is under a kept ref. Every other missing tip is under an archived one. No checked
-// remote-tracking ref or reflog has a missing commit, so Git and git-causal treat such commits as unpushed and drop none.
+// It establishes three invariants. A missing tip that contains a lost push of the clone, or whose missing commits a
+// local branch has, is under a kept ref. Every other missing tip is under an archived one. No checked remote-tracking
+// ref or reflog has a missing commit, so Git and git-causal treat such commits as unpushed and drop none.
 type refCheck struct {
 	workingCopy *workcopy.Copy
 	server      *client.Client
 	store       *lockview.Store
 	record      lockview.PushRecord
+	// kept are the kept refs before the check. Unless isRestored, only their branches are checked.
+	kept       []workcopy.KeptRef
+	isRestored bool
 
-	ownEmail     string
 	trackingTips map[string]oid.ID
 	followers    map[string][]string
-	hasKeptRef   map[string]bool
-	// reflogs and pushedTips are by branch, newest first. pushedTips is empty unless the server was restored.
-	reflogs    map[string][]workcopy.TrackingUpdate
-	pushedTips map[string][]oid.ID
-	// forcedUpdates are the clone's forced pushes that only a reflog has.
-	forcedUpdates  []lockview.RefUpdate
-	isPushedCommit map[oid.ID]bool
+	// isUsed has the branches that the clone has pushed to, that have a kept ref, or that a local branch follows.
+	isUsed map[string]bool
+	// reflogs are those of the used branches, newest entry first.
+	reflogs map[string][]workcopy.TrackingUpdate
+	// lostPushes are the lost fast-forwards, by the branch and the newest commit that the clone has of each.
+	lostPushes map[branchCommit]lockview.RefUpdate
 	// isMissingTip has the checked tips that their branch has lost. Another branch may have the commit.
 	isMissingTip map[branchCommit]bool
 	// missingCommits has those tips, and their ancestors, that a majority does not have. See getCommitKey.
@@ -52,161 +50,244 @@ type branchCommit struct {
 	commit oid.ID
 }
 
-// run checks the branches of kept, or all branches if isRestored.
-func (c *refCheck) run(
-	ctx context.Context,
-	kept []workcopy.KeptRef,
-	isRestored bool,
-) (missing []missingWork, err error) {
-	if c.ownEmail, err = c.workingCopy.GetCommitterEmail(ctx); err != nil {
+func (c *refCheck) run(ctx context.Context) ([]missingWork, error) {
+	if err := c.readRefs(ctx); err != nil {
 		return nil, err
 	}
-	if c.trackingTips, err = c.workingCopy.ListTrackingTips(ctx); err != nil {
+	if c.isRestored {
+		if err := c.markLostWrites(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.settleObsoleteUpdates(ctx); err != nil {
 		return nil, err
 	}
-	if c.followers, err = c.workingCopy.ListFollowers(ctx); err != nil {
+	tips, err := c.listCheckedTips(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if err := c.readSources(ctx, kept, isRestored); err != nil {
-		return nil, err
-	}
-	tracked := c.listTrackedCommits(kept, isRestored)
-	candidates, err := c.selectMissingTips(ctx, kept, tracked)
+	candidates, err := c.selectMissingTips(ctx, tips)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.findMissingAncestors(ctx, candidates); err != nil {
 		return nil, err
 	}
-	var isSuperseded map[branchCommit]bool
-	if isRestored {
-		if isSuperseded, err = c.findSupersededTips(ctx); err != nil {
-			return nil, err
-		}
-		c.findPushedCommits(candidates)
-		if err := c.markLostUpdates(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.claimStoredLandings(ctx); err != nil {
-		return nil, err
-	}
-	missing = c.selectWork(c.listNewestTips(slices.DeleteFunc(slices.Clone(candidates), func(ref workcopy.KeptRef) bool {
-		return isSuperseded[branchCommit{ref.Branch, ref.Commit}] && !slices.Contains(kept, ref)
-	})))
 	// The kept refs are written before the remote-tracking refs lose their commits.
-	if err := c.writeKeptRefs(ctx, kept, candidates, missing); err != nil {
+	missing, err := c.writeKeptRefs(ctx, candidates)
+	if err != nil {
 		return nil, err
 	}
-	if err := c.rewindTrackingRefs(ctx, tracked); err != nil {
-		return nil, err
-	}
-	return c.archiveReplacedWork(ctx, missing)
+	return missing, c.rewindTrackingRefs(ctx, candidates)
 }
 
-// writeKeptRefs replaces oldRefs by the refs of missing, and archives the other commits of candidates.
-func (c *refCheck) writeKeptRefs(ctx context.Context, oldRefs, candidates []workcopy.KeptRef, missing []missingWork) error {
-	commitsByRef := map[string]oid.ID{}
-	for _, old := range oldRefs {
-		commitsByRef[old.GetName()] = oid.Zero
+// readRefs fills c.trackingTips, c.followers, c.isUsed and c.reflogs.
+func (c *refCheck) readRefs(ctx context.Context) (err error) {
+	if c.trackingTips, err = c.workingCopy.ListTrackingTips(ctx); err != nil {
+		return err
 	}
-	for _, work := range missing {
-		commitsByRef[work.GetName()] = work.Commit
+	if c.followers, err = c.workingCopy.ListFollowers(ctx); err != nil {
+		return err
 	}
-	for _, work := range c.listNewestTips(candidates) {
-		if len(work.commits) > 0 && commitsByRef[work.GetName()].IsZero() {
-			work.Kind = workcopy.KeptArchived
-			commitsByRef[work.GetName()] = work.Commit
+	c.isUsed = map[string]bool{}
+	for branch := range c.followers {
+		c.isUsed[branch] = true
+	}
+	for _, ref := range c.kept {
+		c.isUsed[ref.Branch] = true
+	}
+	for _, update := range c.record.Updates {
+		c.isUsed[update.GetBranch()] = true
+	}
+	if c.reflogs, err = c.workingCopy.ListTrackingUpdates(ctx, c.listCheckedBranches()); err != nil {
+		return err
+	}
+	for branch, reflog := range c.reflogs {
+		recent := slices.Clip(reflog[:min(len(reflog), maxReflogLength)])
+		c.isUsed[branch] = c.isUsed[branch] || slices.ContainsFunc(recent, func(entry workcopy.TrackingUpdate) bool { return entry.IsPush })
+		if !c.isUsed[branch] {
+			delete(c.reflogs, branch)
+			continue
 		}
+		if tip := c.workingCopy.FindInitialTip(ctx, branch, len(recent)); !tip.IsZero() {
+			recent = append(recent, workcopy.TrackingUpdate{Tip: tip})
+		}
+		c.reflogs[branch] = recent
 	}
-	return workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef)
+	return nil
 }
 
-// listTrackedCommits returns the tips of the checked remote-tracking refs, and the tips that the clone pushed.
-// It adds their earlier tips where the user may have worked, since a fetch may already have replaced them.
-func (c *refCheck) listTrackedCommits(kept []workcopy.KeptRef, isRestored bool) []workcopy.KeptRef {
-	kinds := map[string]workcopy.KeptKind{}
-	for _, ref := range kept {
+// listCheckedBranches returns the sorted names of the checked remote-tracking refs.
+func (c *refCheck) listCheckedBranches() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.trackingTips)), func(branch string) bool {
+		return !c.isRestored && !slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool { return ref.Branch == branch })
+	})
+}
+
+// listCheckedTips fills c.lostPushes. It returns their tips, the kept refs, and the tips of the checked remote-tracking
+// refs. It adds the earlier tips of the used ones, since a fetch may already have replaced them.
+func (c *refCheck) listCheckedTips(ctx context.Context) ([]workcopy.KeptRef, error) {
+	tips, kinds := slices.Clone(c.kept), map[string]workcopy.KeptKind{}
+	for _, ref := range c.kept {
 		kinds[ref.Branch] = ref.Kind
 	}
-	if isRestored {
-		for _, branch := range slices.AppendSeq(slices.Collect(maps.Keys(c.trackingTips)), maps.Keys(c.pushedTips)) {
-			kinds[branch] = workcopy.KeptLost
+	addTip := func(branch string, commit oid.ID) {
+		kind := kinds[branch]
+		if kind == "" || c.isRestored {
+			kind = workcopy.KeptLost
 		}
+		tips = append(tips, workcopy.KeptRef{Kind: kind, Branch: branch, Commit: commit})
 	}
-	var tracked []workcopy.KeptRef
-	for _, branch := range slices.Sorted(maps.Keys(kinds)) {
-		earlierTips := mapSlice(c.reflogs[branch], func(update workcopy.TrackingUpdate) oid.ID { return update.Tip })
-		for _, commit := range slices.Concat([]oid.ID{c.trackingTips[branch]}, earlierTips, c.pushedTips[branch]) {
-			if !commit.IsZero() {
-				tracked = append(tracked, workcopy.KeptRef{Kind: kinds[branch], Branch: branch, Commit: commit})
+	c.lostPushes = map[branchCommit]lockview.RefUpdate{}
+	for _, update := range slices.Backward(c.record.Updates) {
+		if !update.IsLost || !update.IsFastForward() {
+			continue
+		}
+		absent, err := c.workingCopy.ListMissingCommits(ctx, update.NewTip, update.Submitted)
+		if err != nil {
+			return nil, err
+		}
+		for _, commit := range []oid.ID{update.NewTip, update.Submitted} {
+			if !slices.Contains(absent, commit) {
+				c.lostPushes[branchCommit{update.GetBranch(), commit}] = update
+				addTip(update.GetBranch(), commit)
+				break
 			}
 		}
 	}
-	return tracked
+	for _, branch := range c.listCheckedBranches() {
+		addTip(branch, c.trackingTips[branch])
+		for _, entry := range c.reflogs[branch] {
+			addTip(branch, entry.Tip)
+		}
+	}
+	return tips, nil
+}
+
+// selectMissingTips fills c.isMissingTip, and returns those of tips. A lost push must be
+// on its own branch. For a tip that the clone only fetched, the commit on any branch is enough.
+func (c *refCheck) selectMissingTips(ctx context.Context, tips []workcopy.KeptRef) ([]workcopy.KeptRef, error) {
+	buildQuery := func(ref workcopy.KeptRef) api.BranchRevision {
+		if update, isLost := c.lostPushes[branchCommit{ref.Branch, ref.Commit}]; isLost {
+			return buildTipQuery(ref.Branch, ref.Commit, update.AfterSequence)
+		}
+		return api.BranchRevision{Branch: ref.Branch, Revision: ref.Commit.String()}
+	}
+	isMissing, err := findMissingRevisions(ctx, c.server, mapSlice(tips, buildQuery))
+	c.isMissingTip = map[branchCommit]bool{}
+	var selected []workcopy.KeptRef
+	for _, ref := range tips {
+		if key := (branchCommit{ref.Branch, ref.Commit}); isMissing[buildQuery(ref)] && !c.isMissingTip[key] {
+			selected, c.isMissingTip[key] = append(selected, ref), true
+		}
+	}
+	return selected, err
+}
+
+// writeKeptRefs replaces c.kept by the newest of candidates that need the user, and returns those. It archives the others.
+func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.KeptRef) (missing []missingWork, _ error) {
+	commitsByRef := map[string]oid.ID{}
+	for _, old := range c.kept {
+		commitsByRef[old.GetName()] = oid.Zero
+	}
+	ownEmail, err := c.workingCopy.GetCommitterEmail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, work := range c.listNewestTips(candidates) {
+		isNeeded, err := c.isWorkNeeded(ctx, work)
+		if err != nil {
+			return nil, err
+		}
+		if isNeeded {
+			work.isOwn = c.findOwnCommits(work, ownEmail)
+			missing = append(missing, work)
+		} else {
+			work.Kind = workcopy.KeptArchived
+		}
+		commitsByRef[work.GetName()] = work.Commit
+	}
+	return missing, workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef)
 }
 
 // listNewestTips returns the candidates that no other candidate of their branch contains.
 // Of those whose commits another branch has, it returns the first of each branch.
 func (c *refCheck) listNewestTips(candidates []workcopy.KeptRef) []missingWork {
 	isContained, hasStoredTip := map[branchCommit]bool{}, map[string]bool{}
-	var stored, missing []missingWork
+	var tips []missingWork
 	for _, candidate := range candidates {
 		if isContained[branchCommit{candidate.Branch, candidate.Commit}] {
 			continue
 		}
-		work := missingWork{KeptRef: candidate, commits: c.visitMissingAncestors(candidate.Branch, candidate.Commit, map[branchCommit]bool{})}
+		work := missingWork{KeptRef: candidate, commits: c.listMissingAncestors(candidate.Branch, candidate.Commit)}
 		for _, commit := range work.commits {
 			for _, parent := range commit.Parents {
-				// A stored tip stays work of its own, in case the commits above it are not sent.
-				isContained[branchCommit{work.Branch, parent}] = c.isMissing(work.Branch, parent) || c.isOwn(commit)
+				isContained[branchCommit{work.Branch, parent}] = true
 			}
 		}
-		if len(work.commits) > 0 {
-			missing = append(missing, work)
-		} else if !hasStoredTip[work.Branch] {
-			stored, hasStoredTip[work.Branch] = append(stored, work), true
+		if len(work.commits) > 0 || !hasStoredTip[work.Branch] {
+			tips, hasStoredTip[work.Branch] = append(tips, work), hasStoredTip[work.Branch] || len(work.commits) == 0
 		}
 	}
-	return slices.DeleteFunc(slices.Concat(stored, missing), func(work missingWork) bool {
-		return isContained[branchCommit{work.Branch, work.Commit}]
-	})
+	return slices.DeleteFunc(tips, func(work missingWork) bool { return isContained[branchCommit{work.Branch, work.Commit}] })
 }
 
-// selectWork returns those of tips that concern the user. Others' branches start from the user's lost
-// commits on a trunk too, so a branch that the clone does not use counts only for a commit that no other work has.
-func (c *refCheck) selectWork(tips []missingWork) []missingWork {
-	var selected []missingWork
-	isSelected := map[oid.ID]bool{}
-	for _, isUsed := range []bool{true, false} {
-		for _, work := range tips {
-			hasOwnCommit := slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
-				return c.isOwn(commit) && (!isSelected[commit.ID] || commit.ID == work.Commit)
-			})
-			if c.isUsed(work.Branch) != isUsed || (!isUsed && !hasOwnCommit) {
-				continue
-			}
-			selected = append(selected, work)
-			for _, commit := range work.commits {
-				isSelected[commit.ID] = true
-			}
+// isWorkNeeded reports whether work has a lost or provisional push of the clone, or a missing commit that a follower of its branch has.
+func (c *refCheck) isWorkNeeded(ctx context.Context, work missingWork) (bool, error) {
+	isLostPush := func(commit oid.ID) bool { return c.lostPushes[branchCommit{work.Branch, commit}].IsLost }
+	if isLostPush(work.Commit) || slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
+		return slices.ContainsFunc(commit.Parents, isLostPush) || slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool {
+			return ref.Branch == work.Branch && ref.Commit == commit.ID
+		})
+	}) {
+		return true, nil
+	}
+	for _, follower := range c.followers[work.Branch] {
+		tip, err := c.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		if err == nil {
+			tip, err = c.workingCopy.FindMergeBase(ctx, tip, work.Commit)
+		}
+		if err != nil || c.isMissing(work.Branch, tip) {
+			return err == nil, err
 		}
 	}
-	return selected
+	return false, nil
 }
 
-// isOwn reports a commit that has the user's committer address, or that this clone brought to the server.
-func (c *refCheck) isOwn(commit workcopy.CommitSummary) bool {
-	return commit.CommitterEmail == c.ownEmail || slices.Contains(c.record.LostCommits, commit.ID)
+// findOwnCommits returns the commits of work that have ownEmail as their committer, or that a lost push of the clone brought to the branch.
+func (c *refCheck) findOwnCommits(work missingWork, ownEmail string) map[oid.ID]bool {
+	isOwn := map[oid.ID]bool{}
+	for _, commit := range work.commits {
+		isOwn[commit.ID] = isOwn[commit.ID] || commit.CommitterEmail == ownEmail
+		update := c.lostPushes[branchCommit{work.Branch, commit.ID}]
+		if !update.HasOldTip {
+			continue
+		}
+		// An old tip that the clone never fetched hides which of the ancestors the branch already had.
+		if update.NewTip != commit.ID {
+			continue
+		}
+		isEarlier := map[oid.ID]bool{}
+		for _, earlier := range c.listMissingAncestors(work.Branch, update.OldTip) {
+			isEarlier[earlier.ID] = true
+		}
+		for _, pushed := range c.listMissingAncestors(work.Branch, commit.ID) {
+			isOwn[pushed.ID] = isOwn[pushed.ID] || !isEarlier[pushed.ID]
+		}
+	}
+	return isOwn
 }
 
-// rewindTrackingRefs moves each ref with a missing tip to its nearest first-parent ancestor that a majority has.
-func (c *refCheck) rewindTrackingRefs(ctx context.Context, tracked []workcopy.KeptRef) error {
+// rewindTrackingRefs moves each remote-tracking ref that has or had one of missingTips to an ancestor that a majority has.
+func (c *refCheck) rewindTrackingRefs(ctx context.Context, missingTips []workcopy.KeptRef) error {
 	commitsByRef := map[string]oid.ID{}
 	var branches []string
-	for _, ref := range tracked {
-		_, isRewound := commitsByRef[c.workingCopy.GetTrackingRef(ref.Branch)]
-		if isRewound || !c.isMissingTip[branchCommit{ref.Branch, ref.Commit}] || c.trackingTips[ref.Branch].IsZero() {
+	for _, ref := range missingTips {
+		trackingRef, oldTip := c.workingCopy.GetTrackingRef(ref.Branch), c.trackingTips[ref.Branch]
+		_, isRewound := commitsByRef[trackingRef]
+		isTracked := ref.Commit == oldTip ||
+			slices.ContainsFunc(c.reflogs[ref.Branch], func(entry workcopy.TrackingUpdate) bool { return entry.Tip == ref.Commit })
+		if isRewound || !isTracked {
 			continue
 		}
 		tip, err := c.findStoredAncestor(ctx, ref.Branch)
@@ -214,12 +295,11 @@ func (c *refCheck) rewindTrackingRefs(ctx context.Context, tracked []workcopy.Ke
 			return err
 		}
 		// Git writes no reflog for an unchanged ref, and fails to clear an absent one.
-		if !tip.IsZero() && (tip != c.trackingTips[ref.Branch] || len(c.reflogs[ref.Branch]) > 0) {
+		if !tip.IsZero() && (tip != oldTip || len(c.reflogs[ref.Branch]) > 0) {
 			branches = append(branches, ref.Branch)
 		}
-		c.trackingTips[ref.Branch], commitsByRef[c.workingCopy.GetTrackingRef(ref.Branch)] = tip, tip
 		// The ref of a branch that the server lacks altogether stays at a commit that another branch has.
-		c.isRewound = c.isRewound || ref.Commit != tip
+		commitsByRef[trackingRef], c.isRewound = tip, c.isRewound || ref.Commit != tip
 	}
 	if err := workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef); err != nil {
 		return err
@@ -234,58 +314,17 @@ func (c *refCheck) findStoredAncestor(ctx context.Context, branch string) (oid.I
 	for c.isMissing(branch, tip) {
 		tip = append(c.missingCommits[c.getCommitKey(branch, tip)].Parents, oid.Zero)[0]
 	}
-	if tip.IsZero() || len(c.pushedTips[branch]) == 0 {
+	if tip.IsZero() || !c.isUsed[branch] {
 		return tip, nil
 	}
 	ancestors, err := c.workingCopy.ListFirstParents(ctx, tip, walkBatchSize)
 	if err != nil {
 		return oid.Zero, err
 	}
-	queries := make([]api.BranchRevision, len(ancestors))
-	for index, commit := range ancestors {
-		queries[index] = buildTipQuery(branch, commit)
-		if c.isMissingTip[branchCommit{branch, commit}] {
-			if queries[index], err = c.buildPushedTipQuery(ctx, branch, commit); err != nil {
-				return oid.Zero, err
-			}
-		}
-	}
+	queries := mapSlice(ancestors, func(commit oid.ID) api.BranchRevision { return buildTipQuery(branch, commit, math.MaxUint64) })
 	isMissing, err := findMissingRevisions(ctx, c.server, queries)
 	if index := slices.IndexFunc(queries, func(query api.BranchRevision) bool { return !isMissing[query] }); index >= 0 {
 		return ancestors[index], err
 	}
 	return tip, err
-}
-
-// archiveReplacedWork classifies the commits of each work, and returns the work that needs
-// the user. The rest has been sent again as other commits, and is on no local branch.
-func (c *refCheck) archiveReplacedWork(ctx context.Context, missing []missingWork) ([]missingWork, error) {
-	var remaining []missingWork
-	for _, work := range missing {
-		work.isOwn = c.isOwn
-		if err := work.classifyCommits(ctx, c.workingCopy, c.trackingTips[work.Branch]); err != nil {
-			return nil, err
-		}
-		isNeeded := len(work.own)+len(work.foreign) > 0 || len(work.commits) == 0 || work.lacksOwnMerge
-		for _, follower := range c.followers[work.Branch] {
-			if isNeeded {
-				break
-			}
-			tip, err := c.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
-			if err != nil {
-				return nil, err
-			}
-			unpushed, err := c.workingCopy.ListUnpushed(ctx, tip)
-			if err != nil {
-				return nil, err
-			}
-			isNeeded = slices.ContainsFunc(unpushed, func(commit oid.ID) bool { return c.isMissing(work.Branch, commit) })
-		}
-		if isNeeded {
-			remaining = append(remaining, work)
-		} else if _, err := archiveKeptRef(ctx, c.workingCopy.Git, work.KeptRef); err != nil {
-			return nil, err
-		}
-	}
-	return remaining, nil
 }

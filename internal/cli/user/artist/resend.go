@@ -3,21 +3,20 @@ package artist
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
 // ResendOptions are the arguments of Resend.
 type ResendOptions struct {
-	// IncludesOthers also sends the missing commits of other users.
+	// IncludesOthers treats the missing commits of other users as the user's own.
 	IncludesOthers bool
 	// Discards sends nothing, and only removes the missing commits from the local branches.
 	Discards bool
@@ -25,429 +24,286 @@ type ResendOptions struct {
 
 // ResendResult is the result of Resend.
 type ResendResult struct {
-	Branches []ResentBranch `json:"branches"`
-	// Repeated describes each tag, forced push and retract that was sent again.
-	Repeated []string `json:"repeated,omitempty"`
+	Repeated []RepeatedPush `json:"repeated"`
 	// Remaining describes what the server lacks, or has again, and was left to the user.
-	Remaining []string `json:"remaining,omitempty"`
+	Remaining []string `json:"remaining"`
 }
 
-// ResentBranch is the result for one kept ref.
-type ResentBranch struct {
-	Branch string `json:"branch"`
-	// Revision is the branch's new tip. It is empty if nothing was sent.
-	Revision  string `json:"revision,omitempty"`
-	SentCount int    `json:"sent_count"`
-	// OmittedCount counts the commits that are still missing, and OmittedAuthors names their authors.
-	OmittedCount   int    `json:"omitted_count"`
-	OmittedAuthors string `json:"omitted_authors,omitempty"`
-	// ArchivedRef keeps all of the commits in the clone.
-	ArchivedRef string `json:"archived_ref"`
-
-	// pendingCommits are the omitted commits, unless the user has chosen to send all commits or none.
-	pendingCommits []workcopy.CommitSummary
+// RepeatedPush is a lost push that the server has accepted again.
+type RepeatedPush struct {
+	Branch   string `json:"branch"`
+	Revision string `json:"revision"`
 }
 
 // resender is the state of one Resend.
 type resender struct {
 	*Session
 	options ResendOptions
-	record  lockview.PushRecord
 	result  ResendResult
-	// hasUnsentWork and replacements are by the full name of a branch.
-	hasUnsentWork map[string]bool
-	replacements  map[string]*replacement
+	// serverTips caches the fetched tips by branch. It has zero for an absent branch.
+	serverTips map[string]oid.ID
+	// obstacles has, by branch, why its last push was not repeated, if that is not another tip.
+	obstacles map[string]string
 }
 
 func (r *resender) addRemaining(format string, arguments ...any) {
-	if line := fmt.Sprintf(format, arguments...); !slices.Contains(r.result.Remaining, line) {
-		r.result.Remaining = append(r.result.Remaining, line)
-	}
+	r.result.Remaining = append(r.result.Remaining, fmt.Sprintf(format, arguments...))
 }
 
-// Resend pushes the user's commits that the server reported as saved and a majority does not have, with their LFS
-// objects and under new locks, and repeats the clone's lost forced pushes, retracts and tags. It then rebuilds
-// the local branches on the result. It publishes no commit that was never pushed, and can be repeated.
+// Resend repeats the clone's lost fast-forwards exactly, each only on the tip that it replaced the first time. It publishes
+// nothing else: the user's other missing commits become unpushed work, and the other lost writes are listed. It can be repeated.
 func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
-	r := &resender{Session: s, options: options, result: ResendResult{Branches: []ResentBranch{}}}
+	r := &resender{
+		Session: s, options: options, result: ResendResult{Repeated: []RepeatedPush{}, Remaining: []string{}},
+		serverTips: map[string]oid.ID{}, obstacles: map[string]string{},
+	}
 	s.hasCheckedMissingWork = true
-	if err := s.requireBranch(ctx, "git causal resend"); err != nil {
-		return r.result, err
-	}
-	_, isStale, err := s.server.ListScopes(ctx)
-	if err := requireCurrent(isStale, err); err != nil {
-		return r.result, err
-	}
-	if options.IncludesOthers {
-		if err := r.unarchiveOmittedWork(ctx); err != nil {
-			return r.result, err
-		}
-	}
-	missing, _, err := s.findMissingWork(ctx)
+	err := r.run(ctx)
 	if err != nil {
-		return r.result, err
-	}
-	if r.record, err = s.store.ReadPushRecord(); err != nil {
-		return r.result, err
-	}
-	if err := r.resendAll(ctx, missing); err != nil {
 		// A refusal replaces the result, and a repetition would not report these again.
-		s.notifyInfo(slices.Concat(r.result.Repeated, r.result.Remaining)...)
-		return r.result, err
+		s.notifyInfo(r.result.Describe()...)
 	}
-	err = r.reportUnrecordedRefs(ctx)
 	return r.result, err
 }
 
-// resendAll returns the first refusal. One on a branch does not stop the other branches.
-func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
-	// Edits that the backup has are retracted first, because a missing commit may replace them.
-	var laterRetracts []lockview.Retract
-	r.hasUnsentWork, r.replacements = map[string]bool{}, map[string]*replacement{}
-	for _, work := range missing {
-		laterRetracts, r.hasUnsentWork[api.BranchRefPrefix+work.Branch] = append(laterRetracts, r.listRetractsIn(work.commits)...), true
+// Describe returns the lines for the user.
+func (r ResendResult) Describe() []string {
+	return append(mapSlice(r.Repeated, func(push RepeatedPush) string {
+		return fmt.Sprintf("Pushed %.12s to %s again.", push.Revision, explain.FormatName(push.Branch))
+	}), r.Remaining...)
+}
+
+func (r *resender) run(ctx context.Context) error {
+	if err := r.requireBranch(ctx, "git causal resend"); err != nil {
+		return err
 	}
-	for _, retract := range slices.Clone(r.record.Retracts) {
-		if retract.IsLost && !slices.ContainsFunc(laterRetracts, retract.IsSame) {
-			if err := r.repeatRetract(ctx, retract, nil); err != nil {
+	_, isStale, err := r.server.ListScopes(ctx)
+	if err := requireCurrent(isStale, err); err != nil {
+		return err
+	}
+	missing, _, err := r.findMissingWork(ctx)
+	if err == nil && len(missing) > 0 && !r.options.Discards {
+		if err = r.repeatPushes(ctx, missing); err == nil {
+			missing, _, err = r.findMissingWork(ctx)
+		}
+	}
+	if err == nil {
+		err = r.listManualSteps(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// A refusal for one branch does not stop the others.
+	for _, work := range missing {
+		err = cmp.Or(err, r.keepLocally(ctx, work))
+	}
+	if err = cmp.Or(err, r.followRepeatedPushes(ctx)); err != nil {
+		return err
+	}
+	return r.listUnrecordedRefs(ctx, missing)
+}
+
+// fetchServerTip returns the tip of the branch called name, or zero if the server has none.
+func (r *resender) fetchServerTip(ctx context.Context, name string) (oid.ID, error) {
+	if tip, isFetched := r.serverTips[name]; isFetched {
+		return tip, nil
+	}
+	tip := oid.Zero
+	branch, isStale, err := r.server.GetBranch(ctx, name)
+	if isUnpushedBranch(branch, err) {
+		err = nil
+	} else if err = requireCurrent(isStale, err); err == nil {
+		tip, err = r.fetchBranch(ctx, branch)
+	}
+	if err == nil {
+		r.serverTips[name] = tip
+	}
+	return tip, err
+}
+
+// repeatPushes repeats the lost pushes in their original order, so that a branch precedes its merge and a trunk its scope's branches.
+func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) error {
+	record, err := r.store.ReadPushRecord()
+	if err != nil {
+		return err
+	}
+	updates := slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
+	for _, work := range missing {
+		// A push may start from another branch's commits, which their authors may have sent again.
+		if _, err := r.fetchServerTip(ctx, work.Branch); err != nil {
+			return err
+		}
+		// Of two tips of one branch, a forced update has removed one, and no record says which.
+		isOnlyTip := !slices.ContainsFunc(missing, func(other missingWork) bool { return other.Branch == work.Branch && other.Commit != work.Commit })
+		if isOnlyTip && (work.Kind == workcopy.KeptProvisional || r.options.IncludesOthers) {
+			updates = append(updates, lockview.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
+		}
+	}
+	graph := newCommitGraph(ctx, r.workingCopy)
+	for _, update := range updates {
+		branch := update.GetBranch()
+		tip, err := r.fetchServerTip(ctx, branch)
+		if err != nil {
+			return err
+		}
+		hasOnlyOwnCommits := r.options.IncludesOthers || !slices.ContainsFunc(missing, func(work missingWork) bool {
+			return work.Branch == branch && !update.HasOldTip && slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
+				return !work.isOwn[commit.ID] && graph.FindMergeBase(commit.ID, update.NewTip) == commit.ID && graph.FindMergeBase(commit.ID, tip) != commit.ID
+			})
+		})
+		action := resend.Decide(update, tip, hasOnlyOwnCommits, graph)
+		if graph.err != nil {
+			return graph.err
+		}
+		if action == resend.ActionRepeat {
+			if err := r.repeatPush(ctx, update, tip); err != nil {
 				return err
 			}
 		}
 	}
-	// The first branch that is pushed to a scope becomes its trunk.
-	var trunks, others []missingWork
-	for _, work := range missing {
-		switch {
-		case work.Branch == api.DefaultBranch:
-			trunks = slices.Insert(trunks, 0, work)
-		case r.record.FindLastUpdate(api.BranchRefPrefix + work.Branch).CreatesScope:
-			trunks = append(trunks, work)
-		default:
-			others = append(others, work)
-		}
-	}
-	var firstError error
-	updateErrors, isDeferred := map[string]error{}, map[string]bool{}
-	for _, work := range slices.Concat(trunks, others) {
-		workRef := api.BranchRefPrefix + work.Branch
-		err, isRepeated := updateErrors[workRef]
-		if !isRepeated {
-			err = r.repeatUpdates(ctx, func(ref string) bool { return ref == workRef })
-			updateErrors[workRef], isDeferred[workRef] = err, r.replacements[workRef] != nil
-		}
-		if err == nil {
-			err = r.resendWork(ctx, work)
-		}
-		firstError, isDeferred[workRef] = cmp.Or(firstError, err), isDeferred[workRef] && err == nil
-	}
-	// A deferred update stays marked after a refusal. Otherwise it is complete now, or must be reported.
-	maps.DeleteFunc(r.hasUnsentWork, func(ref string, _ bool) bool { return isDeferred[ref] })
-	clear(r.replacements)
-	firstError = cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !r.hasUnsentWork[ref] }))
-	if firstError != nil || len(r.record.LostCommits)+len(r.record.LandedCommits)+len(r.record.Omissions) == 0 {
-		return firstError
-	}
-	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) {
-		record.LostCommits, record.LandedCommits = nil, nil
-		if r.options.IncludesOthers || r.options.Discards {
-			record.Omissions = nil
-		}
-	})
-}
-
-func (r *resender) resendWork(ctx context.Context, work missingWork) error {
-	result, branch, tip, err := r.sendWork(ctx, &work, nil)
-	if retracts := r.listRetractsIn(work.commits); len(retracts) > 0 && api.GetCode(err) != "" && !isOffline(err) {
-		// The edit that replaced a retracted one may be back already, and then only the rest can be sent.
-		var versions []workcopy.File
-		if versions, err = r.listRetractedVersions(ctx, retracts); err == nil {
-			result, branch, tip, err = r.sendWork(ctx, &work, versions)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	// These remain if their edits were not sent, or were sent by an interrupted command.
-	if err := r.repeatRetractsOn(ctx, r.listRetractsIn(work.commits), tip, work.Commit); err != nil {
-		return err
-	}
-	if err := r.rebuildFollowers(ctx, branch, work, tip, result.pendingCommits); err != nil {
-		return err
-	}
-	if err := r.recordOmission(work, result.pendingCommits); err != nil {
-		return err
-	}
-	if result.ArchivedRef, err = archiveKeptRef(ctx, r.workingCopy.Git, work.KeptRef); err == nil {
-		r.result.Branches = append(r.result.Branches, result)
-	}
-	return err
-}
-
-// sendWork pushes kept without retractedVersions, and returns its branch with the new tip. It sets kept.rebuilt.
-func (r *resender) sendWork(
-	ctx context.Context, kept *missingWork, retractedVersions []workcopy.File,
-) (result ResentBranch, branch api.Branch, tip oid.ID, err error) {
-	work := *kept
-	result.Branch = work.Branch
-	branch, _, err = r.server.GetBranch(ctx, work.Branch)
-	if isUnpushedBranch(branch, err) {
-		// A lock since the restore may have registered the branch in another scope than it had.
-		branch, err = api.Branch{Name: work.Branch}, nil
-	}
-	if err == nil {
-		tip, err = r.fetchBranch(ctx, branch)
-	}
-	if err == nil {
-		err = r.fetchSourceBranches(ctx, work)
-	}
-	if err == nil && !tip.IsZero() {
-		work.rebuilt, err = r.listRebuiltCommits(ctx, work, tip)
-		kept.rebuilt = work.rebuilt
-	} else if err == nil {
-		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
-	}
-	if err != nil {
-		return result, branch, tip, err
-	}
-	pending := r.replacements[api.BranchRefPrefix+work.Branch]
-	if isReplaced, err := r.isReplacedBy(ctx, pending, work.Commit); err != nil {
-		return result, branch, tip, err
-	} else if isReplaced {
-		tip = pending.base
-	}
-	sent, omitted, err := r.selectResentCommits(ctx, &work, tip)
-	result.SentCount, result.OmittedCount, result.OmittedAuthors = len(sent), len(omitted), formatAuthors(omitted)
-	if !r.options.IncludesOthers && !r.options.Discards {
-		result.pendingCommits = omitted
-	}
-	if landed := r.selectLandedCommits(work.Branch, result.pendingCommits); err == nil && len(landed) > 0 {
-		if pending == nil {
-			err = r.pushIndependentPrefix(ctx, branch, tip, work, sent, omitted)
-		}
-		return result, branch, tip, cmp.Or(err, refuseMissingLanding(work, landed))
-	}
-	isRefMissing := len(work.commits) == 0 || (branch.Tip == "" && len(omitted) == 0)
-	if err != nil || r.options.Discards || (len(sent) == 0 && !isRefMissing) {
-		return result, branch, tip, err
-	}
-	oldTip := tip
-	tip, err = r.pushMissingCommits(ctx, branch, tip, work, sent, omitted, retractedVersions)
-	if isCopyConflict(err) && len(result.pendingCommits) > 0 && pending == nil {
-		err = cmp.Or(r.pushIndependentPrefix(ctx, branch, oldTip, work, sent, omitted), err)
-	}
-	result.Revision = tip.String()
-	return result, branch, tip, explainResendConflict(err, work, omitted, r.options)
-}
-
-// selectResentCommits divides the commits of which tip has no copy or amend.
-func (r *resender) selectResentCommits(
-	ctx context.Context, work *missingWork, tip oid.ID,
-) (sent, omitted []workcopy.CommitSummary, err error) {
-	if err := work.classifyCommits(ctx, r.workingCopy, tip); err != nil {
-		return nil, nil, err
-	}
-	r.excludeResentCommits(work)
-	if err := r.prefetchLandedBlobs(ctx, work); err != nil {
-		return nil, nil, err
-	}
-	if err := r.omitAmendedCommits(ctx, work); err != nil {
-		return nil, nil, err
-	}
-	isIncomplete, err := r.findIncompleteCommits(ctx, work)
-	for _, commit := range slices.Concat(work.own, work.foreign) {
-		if r.options.Discards || isIncomplete[commit.ID] || (!work.isOwn(commit) && !r.options.IncludesOthers) {
-			omitted = append(omitted, commit)
-		} else {
-			sent = append(sent, commit)
-		}
-	}
-	// A merge may be all that is missing, and then it is what lands another branch.
-	if work.lacksOwnMerge && !r.options.Discards && len(sent) == 0 {
-		sent = slices.DeleteFunc(slices.Clone(work.commits), func(commit workcopy.CommitSummary) bool {
-			return len(commit.Parents) < 2 || !work.isOwn(commit)
-		})
-	}
-	return sent, omitted, err
-}
-
-// selectLandedCommits returns those of commits that a push of this clone brought to branch.
-func (r *resender) selectLandedCommits(branch string, commits []workcopy.CommitSummary) []workcopy.CommitSummary {
-	isLanded := map[oid.ID]bool{}
-	for _, id := range r.record.LandedCommits[branch] {
-		isLanded[id] = true
-	}
-	return slices.DeleteFunc(slices.Clone(commits), func(commit workcopy.CommitSummary) bool { return !isLanded[commit.ID] })
-}
-
-// prefetchLandedBlobs downloads the blobs of the landed commits in work, if their authors have sent them again.
-func (r *resender) prefetchLandedBlobs(ctx context.Context, work *missingWork) error {
-	var files []workcopy.File
-	for _, commit := range r.selectLandedCommits(work.Branch, slices.Concat(work.own, work.foreign)) {
-		differences, err := r.workingCopy.DiffWithParent(ctx, commit.ID)
-		if err != nil {
-			return err
-		}
-		for _, difference := range differences {
-			if difference.New.Mode.IsBlob() {
-				files = append(files, difference.New)
-			}
-		}
-	}
-	_ = r.workingCopy.FetchFiles(ctx, files) // A commit whose blobs stay absent is omitted.
 	return nil
 }
 
-func refuseMissingLanding(work missingWork, landed []workcopy.CommitSummary) error {
-	return refuse(CodeMergeConflict,
-		fmt.Sprintf("Your push had landed missing commits of %s on %s, and only this clone can repeat that. It is kept at %s",
-			formatAuthors(landed), explain.FormatName(work.Branch), work.GetName()),
-		"Repeat the command after their resend. If that does not help, or they cannot resend, send them too:  git causal resend --all",
-		"Or leave them in this clone only:  git causal resend --discard")
-}
-
-func formatDependencyAdvice(omitted []workcopy.CommitSummary) string {
-	return "They may build on missing commits of " + formatAuthors(omitted) +
-		". Repeat the command once those are back, or send them too:  git causal resend --all"
-}
-
-func explainResendConflict(err error, work missingWork, omitted []workcopy.CommitSummary, options ResendOptions) error {
-	if dependency, isDependent := errors.AsType[*workcopy.DependencyError](err); isDependent {
-		err = &workcopy.ConflictError{Paths: dependency.Paths}
-	}
-	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
-	if !isConflict {
+// repeatPush moves the branch of update from oldTip to update.NewTip. A refusal that a repetition would not cure goes to r.obstacles.
+func (r *resender) repeatPush(ctx context.Context, update lockview.RefUpdate, oldTip oid.ID) error {
+	branch := update.GetBranch()
+	absentPaths, err := r.listAbsentContents(ctx, update.NewTip)
+	if err != nil || len(absentPaths) > 0 {
+		r.obstacles[branch] = "neither this clone nor the server has a version of " + summarizePaths(absentPaths)
 		return err
 	}
-	lines := []string{
-		fmt.Sprintf(
-			"Your missing commits do not apply to %s, which has another version of %s. They are kept at %s",
-			explain.FormatName(
-				work.Branch,
-			),
-			explain.QuotePaths(conflict.Paths[:min(len(conflict.Paths), maxListedCommits)]...),
-			work.GetName(),
-		),
+	switch err := r.pushUnderLocks(ctx, update, oldTip); api.GetCode(err) {
+	case api.CodeRefMoved:
+		delete(r.serverTips, branch)
+	case api.CodeNoLock, api.CodeHeld, api.CodeBehind, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
+		r.obstacles[branch] = "the server refuses it now"
+	default:
+		if err != nil {
+			return err
+		}
+		r.serverTips[branch] = update.NewTip
+		r.result.Repeated = append(r.result.Repeated, RepeatedPush{Branch: branch, Revision: update.NewTip.String()})
 	}
-	if _, isShared := errors.AsType[*workcopy.SharedChangeError](err); isShared {
-		lines = append(lines, "They undo or replace a change of theirs that another commit there has made too. Check which version should stay.")
+	return nil
+}
+
+// listAbsentContents returns the paths of the blobs and LFS objects that a push of commit needs, and that neither the clone nor the server has.
+func (s *Session) listAbsentContents(ctx context.Context, commit oid.ID) ([]string, error) {
+	absent, err := s.workingCopy.ListAbsentVersions(ctx, commit)
+	if err == nil && len(absent) > 0 {
+		_ = s.workingCopy.FetchFiles(ctx, absent) // The next listing shows what the server lacks.
+		absent, err = s.workingCopy.ListAbsentVersions(ctx, commit)
 	}
-	if len(omitted) > 0 && !options.IncludesOthers {
-		lines = append(lines, formatDependencyAdvice(omitted))
+	if err == nil && len(absent) == 0 {
+		var files []workcopy.PointerFile
+		if files, err = s.workingCopy.ListIntroducedPointerFiles(ctx, commit); err == nil {
+			absent, err = s.getCache().SelectLostVersions(ctx, files, true)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file workcopy.File) string { return file.Path })))), err
+}
+
+// refuseAbsentVersions explains a failed push of commit if it needs a blob that a restore has lost. It returns nil otherwise.
+func (s *Session) refuseAbsentVersions(ctx context.Context, commit oid.ID) *api.Refusal {
+	if epoch := s.remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
+		return nil
+	}
+	absent, _ := s.workingCopy.ListAbsentVersions(ctx, commit) // The caller reports the failed push.
+	if len(absent) == 0 {
+		return nil
+	}
+	paths := slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file workcopy.File) string { return file.Path }))))
+	return refuse(CodeLocalEdits,
+		"The push needs a version of "+summarizePaths(paths)+" that the server has lost and this clone never downloaded.",
+		"Its author can send it again. For the missing commits of this clone, follow the advice of:  git causal resend")
+}
+
+// pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.
+func (r *resender) pushUnderLocks(ctx context.Context, update lockview.RefUpdate, oldTip oid.ID) (err error) {
+	request := workcopy.PushRequest{Commit: update.NewTip, Ref: update.Ref, ReplacedTip: oldTip, Options: update.Options}
+	base, branch := oldTip, api.Branch{}
+	if oldTip.IsZero() {
+		var scopeOptions []string
+		if base, err = r.workingCopy.FindForkPoint(ctx, update.NewTip); err == nil {
+			branch, scopeOptions, err = r.restoreBranch(ctx, update.GetBranch(), base)
+		}
+		request.Options = slices.Concat(request.Options, scopeOptions)
 	} else {
-		lines = append(lines, "On that branch, submit them and follow its advice:  git merge --no-edit "+
-			explain.QuotePaths(work.GetName())+" && git causal submit")
+		branch, _, err = r.server.GetBranch(ctx, update.GetBranch())
 	}
-	return refuse(CodeMergeConflict, append(lines, "Or leave them in this clone only:  git causal resend --discard")...)
+	if err == nil && branch.Scope != "" {
+		var locks []api.Lock
+		locks, err = r.lockChangedFiles(ctx, branch, base, update.NewTip)
+		defer func() { err = cmp.Or(err, r.releaseOwnLocks(context.WithoutCancel(ctx), locks)) }()
+	}
+	if err == nil {
+		_, err = r.push(ctx, request)
+	}
+	if err != nil {
+		return err
+	}
+	return r.workingCopy.WriteTrackingRef(ctx, update.GetBranch(), update.NewTip)
 }
 
-// rebuildFollowers replaces the missing commits in the local branches that follow work.Branch
-// with tip, and keeps their other commits.
-func (s *Session) rebuildFollowers(
-	ctx context.Context, branch api.Branch, work missingWork, tip oid.ID, pendingCommits []workcopy.CommitSummary,
-) error {
-	followers, err := s.workingCopy.ListFollowers(ctx)
-	if err != nil || tip.IsZero() {
-		return err
-	}
-	for _, follower := range followers[work.Branch] {
-		err := s.rebuildFollower(ctx, branch, follower, work, tip, pendingCommits)
-		if dependency, isDependent := errors.AsType[*workcopy.DependencyError](err); isDependent {
-			return refuse(CodeMergeConflict, "Local branch "+explain.FormatName(follower)+
-				" was not updated, because its unpushed commits would lose changes to "+summarizePaths(dependency.Paths)+".",
-				formatDependencyAdvice(pendingCommits))
-		}
-		if isObstructed(err) {
-			remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
-			if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
-				remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
-					tip, work.Commit, explain.QuotePaths(follower))
-			}
-			return refuse(
-				CodeLocalEdits,
-				"Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".",
-				remedy,
-			)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Session) rebuildFollower(
-	ctx context.Context, branch api.Branch, follower string, work missingWork, tip oid.ID, pendingCommits []workcopy.CommitSummary,
-) error {
-	oldTip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
-	if err != nil {
-		return err
-	}
-	isOmitted, err := s.findLocalCopies(ctx, work, oldTip, tip)
-	if err != nil {
-		return err
-	}
-	// Without missing commits, only a current branch that has no unpushed ones is moved.
-	if len(isOmitted) == 0 {
-		isBehind, err := s.workingCopy.IsAncestor(ctx, oldTip, tip)
-		if err != nil || !isBehind || follower != s.workingCopy.Branch {
-			return err
-		}
-	}
-	newTip, err := s.transplantCommits(ctx, branch, oldTip, tip, isOmitted, pendingCommits)
-	if err != nil {
-		return err
-	}
-	if follower == s.workingCopy.Branch {
-		return s.moveBranch(ctx, newTip)
-	}
-	worktree, err := s.workingCopy.OpenWorktree(ctx, follower)
-	if err != nil {
-		return err
-	}
-	if worktree == nil {
-		return s.workingCopy.Git.Run(
-			ctx,
-			"update-ref",
-			"-m",
-			"resend",
-			api.BranchRefPrefix+follower,
-			newTip.String(),
-			oldTip.String(),
-		)
-	}
-	defer worktree.Close()
-	worktree.Git = s.workingCopy.Git
-	worktree.Git.Directory = worktree.Root
-	return worktree.MoveBranch(ctx, newTip)
-}
-
-// findLocalCopies returns the commits in tip..localTip that are in work, or are a rebase of one that is.
-// A copy must make the same changes, so an amended commit is kept.
-func (s *Session) findLocalCopies(
+// restoreBranch registers a branch that the server has lost in the scope that the clone
+// remembers. If that scope is lost too, it returns the push option that creates it.
+func (s *Session) restoreBranch(
 	ctx context.Context,
-	work missingWork,
-	localTip, tip oid.ID,
-) (map[oid.ID]bool, error) {
-	localCommits, err := s.workingCopy.SummarizeCommits(ctx, []oid.ID{localTip}, []oid.ID{tip}, -1)
+	name string,
+	base oid.ID,
+) (_ api.Branch, pushOptions []string, _ error) {
+	ledger, err := s.store.ReadLedger()
+	if err != nil || base.IsZero() {
+		return api.Branch{Name: name}, nil, err
+	}
+	record, err := s.store.ReadPushRecord()
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	list, _, err := s.server.ListScopes(ctx)
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	request := api.RegisterBranchRequest{Name: name, BaseRevision: base.String()}
+	if scopeName := cmp.Or(record.FindLastUpdate(api.BranchRefPrefix+name).Scope, ledger.Scopes[name]); scopeName != "" {
+		index := slices.IndexFunc(list.Scopes, func(scope api.Scope) bool { return scope.Name == scopeName })
+		if index < 0 {
+			return api.Branch{Name: name}, []string{api.PushOptionScope + "=" + scopeName}, nil
+		}
+		request.Parent = list.Scopes[index].Trunk
+	}
+	branch, err := s.server.RegisterBranch(ctx, request)
+	if api.GetCode(err) == api.CodeUnknownBranch {
+		return api.Branch{Name: name}, nil, nil // The name's pattern gives a scope that only a push creates.
+	}
+	return branch, nil, err
+}
+
+// lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
+// It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
+func (s *Session) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
+	changedPaths, err := s.workingCopy.ListPathsChangedByUnpushed(ctx, commit)
 	if err != nil {
 		return nil, err
 	}
-	originals := map[string][]oid.ID{}
-	for _, commit := range slices.Concat(work.commits, work.rebuilt) {
-		originals[commit.CopyKey] = append(originals[commit.CopyKey], commit.ID)
+	request := api.LockRequest{Branch: branch.Name, BaseRevision: formatID(base), SkipMergeable: true}
+	statuses, _, err := s.checkFiles(ctx, branch, request.BaseRevision, changedPaths)
+	if err != nil {
+		return nil, err
 	}
-	isCopy := map[oid.ID]bool{}
-	for _, local := range localCommits {
-		for _, original := range originals[local.CopyKey] {
-			isSame, err := s.workingCopy.HaveSameChanges(ctx, original, local.ID)
-			if err != nil {
-				return nil, err
-			}
-			if isSame {
-				isCopy[local.ID] = true
-				break
-			}
+	var freePaths []string
+	for _, status := range statuses {
+		if !status.IsMergeable && status.Lock == nil && !status.IsBranchBehind && !status.IsBaseBehind {
+			freePaths = append(freePaths, status.Path)
 		}
 	}
-	return isCopy, nil
+	var locks []api.Lock
+	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
+		granted, err := s.sendLockRequest(ctx, request)
+		if err != nil {
+			return locks, err
+		}
+		locks = append(locks, granted...)
+	}
+	return locks, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -17,7 +18,7 @@ import (
 const (
 	// recordRetention is the age at which an entry of a PushRecord is deleted, unless it is lost.
 	recordRetention = 90 * 24 * time.Hour
-	// maxUpdatesPerRef bounds the recorded fast-forwards of one ref. A later one usually contains them.
+	// maxUpdatesPerRef bounds the recorded fast-forwards of one ref. Git's reflog usually has the earlier ones.
 	maxUpdatesPerRef = 100
 )
 
@@ -26,40 +27,49 @@ type PushRecord struct {
 	Version  int         `json:"version"`
 	Updates  []RefUpdate `json:"updates"`
 	Retracts []Retract   `json:"retracts"`
-	// LostCommits are missing commits that this clone pushed, although they have another committer address.
-	LostCommits []oid.ID `json:"lost_commits,omitempty"`
-	// LandedCommits has, by branch, the missing commits of other users that this clone brought from another branch.
-	LandedCommits map[string][]oid.ID `json:"landed_commits,omitempty"`
-	// Omissions are left for a resend that includes other users' commits.
-	Omissions []Omission `json:"omissions,omitempty"`
-}
-
-// Omission lists the missing ancestors of Tip that a resend to Branch omitted in Epoch.
-type Omission struct {
-	Epoch   string   `json:"epoch"`
-	Branch  string   `json:"branch"`
-	Tip     oid.ID   `json:"tip"`
-	Commits []oid.ID `json:"commits"`
 }
 
 // RefUpdate is the push of one ref.
 type RefUpdate struct {
 	// Ref is the full name of the branch, tag or other ref on the server.
 	Ref string `json:"ref"`
+	// Acknowledgement is zero in a record of an earlier release, and in one that was taken from a reflog.
+	Acknowledgement api.Acknowledgement `json:"acknowledgement,omitzero"`
+	// OldTip is valid if HasOldTip. It is zero for a creation.
+	OldTip    oid.ID `json:"old_tip,omitzero"`
+	HasOldTip bool   `json:"has_old_tip,omitempty"`
 	// NewTip is zero for a deletion.
 	NewTip oid.ID `json:"new_tip,omitzero"`
+	// Submitted is the pushed commit, if the server made NewTip from it. The clone may lack NewTip then.
+	Submitted oid.ID `json:"submitted,omitzero"`
 	// RemovedTip is the old tip, if NewTip does not descend from it.
 	RemovedTip oid.ID `json:"removed_tip,omitzero"`
+	// Options are the push options that state a choice of the user, which a repetition needs again.
+	Options []string `json:"options,omitempty"`
 	// Scope is the scope of a branch, if the clone knew it.
 	Scope        string    `json:"scope,omitempty"`
 	CreatesScope bool      `json:"creates_scope,omitempty"`
 	Time         time.Time `json:"time"`
-	// IsKept reports that a restore took NewTip off a branch, and that a kept ref has stood for it since.
-	IsKept bool `json:"is_kept,omitempty"`
-	// IsLost reports that a restore has undone the removal of RemovedTip, or the update of a ref that is no branch.
+	// IsLost reports that the server has lost the update, and that resend has yet to handle it.
 	IsLost bool `json:"is_lost,omitempty"`
-	// MayBeUndone reports that the clone had fetched the removed commits again when it learned of the restore.
-	MayBeUndone bool `json:"may_be_undone,omitempty"`
+	// AfterSequence is set with IsLost. It is api.BranchRevision.AfterSequence for the update.
+	AfterSequence uint64 `json:"after_sequence,omitempty"`
+	// IsSettled reports that the update was lost and has been handled. It is never judged again.
+	IsSettled bool `json:"is_kept,omitempty"`
+}
+
+// IsBranch reports whether u.Ref is a branch.
+func (u RefUpdate) IsBranch() bool { return strings.HasPrefix(u.Ref, api.BranchRefPrefix) }
+
+// GetBranch returns the short name of u.Ref, a branch.
+func (u RefUpdate) GetBranch() string { return strings.TrimPrefix(u.Ref, api.BranchRefPrefix) }
+
+// IsFastForward reports whether u has created or advanced a branch.
+func (u RefUpdate) IsFastForward() bool { return u.IsBranch() && u.RemovedTip.IsZero() }
+
+// IsSame reports whether other is the record of the same push.
+func (u RefUpdate) IsSame(other RefUpdate) bool {
+	return u.Ref == other.Ref && u.NewTip == other.NewTip && u.RemovedTip == other.RemovedTip && u.Time.Equal(other.Time)
 }
 
 // Retract is the result of one retract.
@@ -74,40 +84,30 @@ type Retract struct {
 // IsSame reports whether other is the record of the same retract.
 func (r Retract) IsSame(other Retract) bool { return r.Time.Equal(other.Time) }
 
-// ClearLostUpdate ends the reports of update. The entry of a branch stays for its scope.
-func (r *PushRecord) ClearLostUpdate(update RefUpdate) {
-	index := slices.IndexFunc(r.Updates, func(other RefUpdate) bool {
-		return other.IsLost && other.Ref == update.Ref && other.RemovedTip == update.RemovedTip
-	})
-	switch {
-	case index < 0:
-	case update.Scope == "":
-		r.Updates = slices.Delete(r.Updates, index, index+1)
-	default:
-		r.Updates[index].IsLost, r.Updates[index].RemovedTip = false, oid.Zero
+// AddUpdate appends update, and deletes the oldest fast-forwards of its ref beyond maxUpdatesPerRef.
+func (r *PushRecord) AddUpdate(update RefUpdate) {
+	if last := r.FindLastUpdate(update.Ref); last.Scope != "" && !last.NewTip.IsZero() && !update.CreatesScope {
+		update.Scope, update.CreatesScope = last.Scope, last.CreatesScope
+	}
+	r.Updates = append(r.Updates, update)
+	laterCount := 0
+	for index, earlier := range slices.Backward(r.Updates) {
+		if earlier.Ref == update.Ref && earlier.IsFastForward() && !earlier.IsLost {
+			if laterCount++; laterCount > maxUpdatesPerRef {
+				r.Updates = slices.Delete(r.Updates, index, index+1)
+				return
+			}
+		}
 	}
 }
 
-// AddUpdate appends update. A forced update or a deletion supersedes the earlier tips of its ref.
-func (r *PushRecord) AddUpdate(update RefUpdate) {
-	updates := make([]RefUpdate, 1, len(r.Updates)+1) // They are newest first.
-	laterCount := 0
-	for _, earlier := range slices.Backward(r.Updates) {
-		if earlier.Ref == update.Ref {
-			if laterCount++; laterCount == 1 && earlier.Scope != "" && !earlier.NewTip.IsZero() && !update.CreatesScope {
-				update.Scope, update.CreatesScope = earlier.Scope, earlier.CreatesScope
-			}
-			if !earlier.RemovedTip.IsZero() {
-				earlier.NewTip = update.NewTip // The new tip may have the removed commits again.
-			} else if !update.RemovedTip.IsZero() || laterCount >= maxUpdatesPerRef {
-				continue
-			}
+// SettleUpdates ends the reports of the lost updates that isSelected selects.
+func (r *PushRecord) SettleUpdates(isSelected func(RefUpdate) bool) {
+	for index, update := range r.Updates {
+		if update.IsLost && isSelected(update) {
+			r.Updates[index].IsLost, r.Updates[index].IsSettled = false, true
 		}
-		updates = append(updates, earlier)
 	}
-	updates[0] = update
-	slices.Reverse(updates)
-	r.Updates = updates
 }
 
 // FindLastUpdate returns the newest update of ref, or the zero value.
@@ -120,10 +120,10 @@ func (r *PushRecord) FindLastUpdate(ref string) RefUpdate {
 	return RefUpdate{}
 }
 
-// CountLost returns the number of entries that a restore has undone.
-func (r *PushRecord) CountLost() (lostCount int) {
+// CountLostManualSteps returns the number of lost entries other than fast-forwards.
+func (r *PushRecord) CountLostManualSteps() (lostCount int) {
 	for _, update := range r.Updates {
-		if update.IsLost {
+		if update.IsLost && !update.IsFastForward() {
 			lostCount++
 		}
 	}

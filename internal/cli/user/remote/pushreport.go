@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync"
 
@@ -90,6 +91,20 @@ func (p *pushReporter) getReport() (_ PushReport, isPush bool) {
 func (r PushReport) IsProvisional() bool {
 	_, isProvisional := findSuffix(r.Messages, api.ProvisionalPrefix)
 	return isProvisional
+}
+
+// FindSubmittedRevision returns the revision that a submit became, or zero.
+func (r PushReport) FindSubmittedRevision() oid.ID {
+	text, _ := findSuffix(r.Messages, api.SubmittedPrefix)
+	revision, _ := oid.Parse(text) // Other pushes have no such line.
+	return revision
+}
+
+// ListChoices returns the options with which the user has allowed what the server would otherwise refuse.
+func (r PushReport) ListChoices() []string {
+	return slices.DeleteFunc(slices.Clone(r.Options), func(option string) bool {
+		return option != api.PushOptionOverwrite && option != api.PushOptionLand
+	})
 }
 
 // GetScope returns the scope that the push named, or created with branch as its trunk, or "".

@@ -24,12 +24,6 @@ func readServerTips(ctx context.Context, git gitcli.Runner, repository string) (
 	return tips, err
 }
 
-// ListServerBranches returns the sorted names of the server's branches, followed or not.
-func (c *Copy) ListServerBranches(ctx context.Context) ([]string, error) {
-	tips, err := readServerTips(ctx, c.Git, c.Remote)
-	return slices.Sorted(maps.Keys(tips)), err
-}
-
 // ListUntrackedCommits returns the ancestors of tips that no remote-tracking ref has, newest first.
 func (c *Copy) ListUntrackedCommits(ctx context.Context, tips ...oid.ID) ([]oid.ID, error) {
 	return readIDs(ctx, c.Git.WithInput(formatIDLines(tips)).WithSetting("core.commitGraph", "false"),

@@ -116,25 +116,6 @@ func (c *Copy) ListTrackingTips(ctx context.Context) (map[string]oid.ID, error) 
 	return tips, err
 }
 
-// ListTrackedBranchesContaining returns the branches whose remote-tracking refs have one of commits.
-func (c *Copy) ListTrackedBranchesContaining(ctx context.Context, commits []oid.ID) ([]string, error) {
-	if len(commits) == 0 {
-		return nil, nil
-	}
-	arguments := []string{"for-each-ref", "--format=%(refname)"}
-	for _, commit := range commits {
-		arguments = append(arguments, "--contains="+commit.String())
-	}
-	output, err := c.Git.Read(ctx, append(arguments, c.GetTrackingRef(""))...)
-	var branches []string
-	for line := range strings.Lines(output) {
-		if branch := strings.TrimPrefix(strings.TrimSuffix(line, "\n"), c.GetTrackingRef("")); branch != "HEAD" {
-			branches = append(branches, branch)
-		}
-	}
-	return branches, err
-}
-
 // listRefs returns the object of each ref below prefix, by its name without trimmedPrefix.
 func (c *Copy) listRefs(ctx context.Context, prefix, trimmedPrefix string) (map[string]oid.ID, error) {
 	output, err := c.Git.Read(ctx, "for-each-ref", "--format=%(objectname) %(refname)", prefix)

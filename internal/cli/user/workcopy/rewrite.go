@@ -19,16 +19,8 @@ type Rewriting struct {
 	Onto oid.ID
 	// Replacements maps further commits to theirs.
 	Replacements map[oid.ID]oid.ID
-	// IsOmitted has the commits to leave out. It has no effect on merges.
+	// IsOmitted has the commits to leave out. The copy of its first parent replaces each.
 	IsOmitted map[oid.ID]bool
-	// MissingCommits are those of IsOmitted that may be applied to the result later. If that would not
-	// restore a copied commit's version of a file, as after a revert, Rewrite returns a *DependencyError.
-	MissingCommits []oid.ID
-	// KeepsSharedChanges makes Rewrite return a *ConflictError if a commit undoes or replaces
-	// a change that both an earlier commit and Onto made.
-	KeepsSharedChanges bool
-	// IsPrefix, with KeepsSharedChanges, makes every such change a conflict, because a later Rewrite could not detect it.
-	IsPrefix bool
 	// DroppedPaths lose the changes that the commits make themselves. A merge still combines its parents' versions.
 	DroppedPaths []string
 	// Messages replaces the messages of commits, and keeps those commits even if they lose all changes.
@@ -49,8 +41,6 @@ type rewriter struct {
 	Rewriting
 	workingCopy *Copy
 	copies      map[oid.ID]oid.ID
-	// hasMissingChange has the paths that MissingCommits change, and the possible targets of their moves.
-	hasMissingChange map[string]bool
 }
 
 // Rewrite returns the copy of tip, and moves no ref. A commit that loses all of its changes is left out.
@@ -63,26 +53,12 @@ func (c *Copy) Rewrite(ctx context.Context, tip oid.ID, rewriting Rewriting) (_ 
 			return oid.Zero, err
 		}
 	}
-	if r.hasMissingChange, err = c.findChangedPaths(ctx, r.MissingCommits); err != nil {
-		return oid.Zero, err
-	}
 	for _, id := range r.Commits {
-		r.copies[id], err = r.copyCommit(ctx, id)
-		if err == nil && len(r.hasMissingChange) > 0 {
-			err = r.verifyIndependence(ctx, id)
-		}
-		if err != nil {
+		if r.copies[id], err = r.copyCommit(ctx, id); err != nil {
 			return oid.Zero, err
 		}
 	}
-	copiedTip, err := r.findCopy(ctx, tip)
-	if err == nil && r.KeepsSharedChanges {
-		err = r.verifySharedChanges(ctx, copiedTip)
-	}
-	if err != nil {
-		return oid.Zero, err
-	}
-	return copiedTip, nil
+	return r.findCopy(ctx, tip)
 }
 
 func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
@@ -113,7 +89,7 @@ func (r rewriter) copyCommit(ctx context.Context, id oid.ID) (oid.ID, error) {
 	var equivalent oid.ID
 	switch {
 	case r.Note != "":
-	case len(copied.Parents) == 1 && r.IsOmitted[id]:
+	case r.IsOmitted[id]:
 		return copied.Parents[0], nil
 	case len(copied.Parents) == 2:
 		equivalent, err = r.repeatMerge(ctx, original, &copied)

@@ -16,8 +16,8 @@ const pushReflogSubject = "update by push"
 // TrackingUpdate is one entry in the reflog of a remote-tracking ref.
 type TrackingUpdate struct {
 	Tip oid.ID
-	// IsPush marks a push of this clone, which may have been forced. IsForcedFetch marks a fetch that was no fast-forward.
-	IsPush, IsForcedFetch bool
+	// IsPush marks a push of this clone, which may have been forced.
+	IsPush bool
 }
 
 // ListTrackingUpdates returns the reflogs of the remote-tracking refs of branches, newest entry first.
@@ -40,9 +40,7 @@ func (c *Copy) ListTrackingUpdates(ctx context.Context, branches []string) (map[
 				return nil, err
 			}
 			branch := strings.TrimPrefix(ref, c.GetTrackingRef(""))
-			updates[branch] = append(updates[branch], TrackingUpdate{
-				Tip: tip, IsPush: subject == pushReflogSubject, IsForcedFetch: strings.HasSuffix(subject, ": forced-update"),
-			})
+			updates[branch] = append(updates[branch], TrackingUpdate{Tip: tip, IsPush: subject == pushReflogSubject})
 		}
 	}
 	return updates, nil

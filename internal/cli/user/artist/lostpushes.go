@@ -1,0 +1,155 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/plan/resend"
+	"causal.example/causal/internal/git/oid"
+)
+
+// markLostWrites sets IsLost in the push record, once for each new epoch.
+func (c *refCheck) markLostWrites(ctx context.Context) error {
+	epochs, isStale, err := c.server.ListEpochs(ctx)
+	if err := requireCurrent(isStale, err); err != nil {
+		return err
+	}
+	unrecorded, err := c.listUnrecordedPushes(ctx)
+	if err != nil {
+		return err
+	}
+	updates := slices.Concat(unrecorded, c.record.Updates)
+	var queries []api.BranchRevision
+	for index, update := range updates {
+		updates[index].AfterSequence = resend.Compare(epochs, update).AfterSequence
+		queries = append(queries, buildUpdateQuery(updates[index]))
+	}
+	// A number cannot show that a push is kept: the survivor of a recovery may have given it to an uncommitted write.
+	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	if err != nil {
+		return err
+	}
+	var lost []lockview.RefUpdate
+	for index, update := range updates {
+		// A fast-forward that the branch has again, or has had since, needs nothing.
+		isUndone := !update.IsFastForward() && resend.Compare(epochs, update).IsUndone
+		if !update.IsSettled && (isUndone || isMissing[queries[index]]) {
+			update.IsLost = true
+			lost = append(lost, update)
+		}
+	}
+	return c.updateRecord(func(record *lockview.PushRecord) {
+		for index, update := range record.Updates {
+			if lostIndex := slices.IndexFunc(lost, update.IsSame); lostIndex >= 0 {
+				record.Updates[index] = lost[lostIndex]
+			}
+		}
+		// An earlier, kept push of a reflog can supersede no lost one, so only the lost ones are stored.
+		record.Updates = slices.Concat(slices.DeleteFunc(lost, func(update lockview.RefUpdate) bool {
+			return !slices.ContainsFunc(unrecorded, update.IsSame)
+		}), record.Updates)
+	})
+}
+
+// buildUpdateQuery returns the query whose revision is missing unless the server's state has update.
+func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
+	if update.RemovedTip.IsZero() {
+		return api.BranchRevision{Ref: update.Ref, Revision: update.NewTip.String(), AfterSequence: update.AfterSequence}
+	}
+	// The removal itself has the number AfterSequence, if it is kept.
+	return api.BranchRevision{Ref: update.Ref, Revision: update.RemovedTip.String(), IsRemoval: true, AfterSequence: max(update.AfterSequence, 1) - 1}
+}
+
+// listUnrecordedPushes returns the pushes that only Git's reflogs have, as those before setup, oldest first for each branch.
+func (c *refCheck) listUnrecordedPushes(ctx context.Context) ([]lockview.RefUpdate, error) {
+	isRecorded := map[branchCommit]bool{}
+	for _, update := range c.record.Updates {
+		isRecorded[branchCommit{update.Ref, update.NewTip}] = true
+	}
+	var updates []lockview.RefUpdate
+	graph, now := newCommitGraph(ctx, c.workingCopy), time.Now()
+	for _, branch := range c.listCheckedBranches() {
+		oldTip := oid.Zero
+		for _, entry := range slices.Backward(c.reflogs[branch]) {
+			update := lockview.RefUpdate{Ref: api.BranchRefPrefix + branch, OldTip: oldTip, HasOldTip: true, NewTip: entry.Tip, Time: now}
+			if entry.IsPush && !isRecorded[branchCommit{update.Ref, entry.Tip}] {
+				if graph.FindMergeBase(oldTip, entry.Tip) != oldTip {
+					update.RemovedTip = oldTip
+				}
+				updates = append(updates, update)
+			}
+			oldTip = entry.Tip
+		}
+	}
+	return updates, graph.err
+}
+
+// settleObsoleteUpdates ends the reports of the lost updates that the
+// clone has superseded, and of the fast-forwards that their branch has again.
+func (c *refCheck) settleObsoleteUpdates(ctx context.Context) error {
+	var queries []api.BranchRevision
+	for _, update := range c.record.Updates {
+		if update.IsLost && update.IsFastForward() {
+			queries = append(queries, buildUpdateQuery(update))
+		}
+	}
+	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	var obsolete []lockview.RefUpdate
+	graph := newCommitGraph(ctx, c.workingCopy)
+	for index, update := range c.record.Updates {
+		if update.IsLost && (update.IsFastForward() && !isMissing[buildUpdateQuery(update)] ||
+			resend.IsSuperseded(update, c.record.Updates[index+1:], graph)) {
+			obsolete = append(obsolete, update)
+		}
+	}
+	if err = cmp.Or(err, graph.err); err != nil || len(obsolete) == 0 {
+		return err
+	}
+	return c.updateRecord(func(record *lockview.PushRecord) {
+		record.SettleUpdates(func(update lockview.RefUpdate) bool { return slices.ContainsFunc(obsolete, update.IsSame) })
+	})
+}
+
+func (c *refCheck) updateRecord(modify func(*lockview.PushRecord)) error {
+	return c.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+		modify(record)
+		c.record = *record
+		c.record.Updates = slices.Clone(record.Updates)
+	})
+}
+
+// markLostRetracts marks the recorded retracts that a restore has undone: their edits are missing, or live again.
+func (s *Session) markLostRetracts(ctx context.Context, retracts []lockview.Retract) error {
+	for _, retract := range retracts {
+		// A retract is atomic, so one of its links stands for all.
+		edits := retract.Voided[len(retract.Voided)-1]
+		link, err := s.findLink(ctx, edits, edits.Paths[0])
+		if err == nil && !link.Void {
+			err = s.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+				if index := slices.IndexFunc(record.Retracts, retract.IsSame); index >= 0 {
+					record.Retracts[index].IsLost = true
+				}
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLink returns the link of edits in the chain of path, or the zero value.
+func (s *Session) findLink(ctx context.Context, edits api.VoidedEdits, path string) (api.Link, error) {
+	chain, isStale, err := s.fetchChain(ctx, edits.Scope, path)
+	if api.GetCode(err) != "" && !isOffline(err) {
+		return api.Link{}, nil // The scope or the file is lost too.
+	}
+	if index := slices.IndexFunc(chain.Links, func(link api.Link) bool { return link.Revision == edits.Revision }); index >= 0 {
+		return chain.Links[index], requireCurrent(isStale, err)
+	}
+	return api.Link{}, requireCurrent(isStale, err)
+}

@@ -1,0 +1,188 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// keepLocally makes the user's commits in work unpushed work, and takes the other
+// missing commits off the local branches that follow work.Branch. It then archives work.
+func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
+	tip, err := r.fetchServerTip(ctx, work.Branch)
+	if err == nil && tip.IsZero() {
+		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
+	}
+	if err != nil {
+		return err
+	}
+	followers, err := r.workingCopy.ListFollowers(ctx)
+	if err != nil {
+		return err
+	}
+	isKept := func(commit workcopy.CommitSummary) bool {
+		return !r.options.Discards && (work.isOwn[commit.ID] || r.options.IncludesOthers)
+	}
+	kept := slices.DeleteFunc(slices.Clone(work.commits), func(commit workcopy.CommitSummary) bool { return !isKept(commit) })
+	omitted := slices.DeleteFunc(slices.Clone(work.commits), isKept)
+	hasKeptWork := len(kept) > 0 || (len(work.commits) == 0 && !r.options.Discards)
+	if hasKeptWork && len(followers[work.Branch]) == 0 {
+		if err := workcopy.WriteRefs(ctx, r.workingCopy.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
+			return err
+		}
+		followers[work.Branch] = []string{work.Branch}
+	}
+	newestKept := work.Commit
+	if len(kept) > 0 {
+		newestKept = kept[0].ID
+	}
+	var carrier string // It is a follower that has the kept commits.
+	for _, follower := range followers[work.Branch] {
+		oldTip, err := r.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		if err != nil {
+			return err
+		}
+		hasKept, err := r.workingCopy.IsAncestor(ctx, newestKept, oldTip)
+		if err == nil && !tip.IsZero() {
+			err = r.omitFromFollower(ctx, work, follower, oldTip, tip, omitted)
+		}
+		if err != nil {
+			return err
+		}
+		if hasKept && carrier != work.Branch {
+			carrier = follower
+		}
+	}
+	archivedRef, err := r.archiveWork(ctx, work)
+	if err != nil {
+		return err
+	}
+	if hasKeptWork {
+		err = r.describeKeptWork(ctx, work, carrier, archivedRef, len(omitted) > 0)
+	}
+	if foreign := selectNonMerges(omitted); r.options.Discards {
+		r.addRemaining("Sent nothing to %s. Its missing commits are kept at %s", explain.FormatName(work.Branch), archivedRef)
+	} else if len(foreign) > 0 {
+		r.addRemaining("Commits of %s that are still missing from %s: %d. The clones that pushed them can resend them, and this one keeps them at %s",
+			formatAuthors(foreign), explain.FormatName(work.Branch), len(foreign), archivedRef)
+	}
+	return err
+}
+
+// describeKeptWork tells the user how to publish the commits of work that were not sent. carrier is the local branch that has them, or "".
+func (r *resender) describeKeptWork(ctx context.Context, work missingWork, carrier, archivedRef string, hasOmitted bool) error {
+	summary := fmt.Sprintf("Your push to %s was not repeated, because %s.", explain.FormatName(work.Branch),
+		cmp.Or(r.obstacles[work.Branch], "the branch is not where that push found it"))
+	if carrier == "" {
+		command := "git merge --no-edit " + shellescape.Quote(archivedRef)
+		if hasOmitted {
+			command = work.formatCherryPick()
+		}
+		r.addRemaining("%s No local branch has its commits any longer, and they are kept at %s\nIf they are still needed, on that branch:  %s",
+			summary, archivedRef, command)
+		return nil
+	}
+	summary += " Its commits are unpushed work on " + explain.FormatName(carrier) + ".\n"
+	command := "git switch " + shellescape.Quote(carrier) + " && "
+	tip, err := r.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+carrier)
+	if err != nil {
+		return err
+	}
+	absentPaths, err := r.listAbsentContents(ctx, tip)
+	if err != nil || len(absentPaths) == 0 {
+		r.addRemaining("%sCheck them, then submit them:  %sgit causal submit", summary, command)
+		return err
+	}
+	base, err := r.workingCopy.FindForkPoint(ctx, tip)
+	r.addRemaining("%sSubmit only their result, as one commit:  %sgit reset --soft %.12s && git causal submit -m \"Restore lost work\"", summary, command, base)
+	return err
+}
+
+// formatCherryPick returns the command that copies the user's commits in w, oldest first.
+func (w *missingWork) formatCherryPick() string {
+	command := []string{"git cherry-pick"}
+	for _, commit := range slices.Backward(w.listCommits(true)) {
+		command = append(command, fmt.Sprintf("%.12s", commit.ID))
+	}
+	return strings.Join(command, " ")
+}
+
+// omitFromFollower replaces oldTip, that of follower, by a copy on tip that lacks omitted. It does nothing if oldTip has none of those.
+func (r *resender) omitFromFollower(
+	ctx context.Context, work missingWork, follower string, oldTip, tip oid.ID, omitted []workcopy.CommitSummary,
+) error {
+	rewriting, err := r.workingCopy.PlanOmission(ctx, oldTip, tip, mapSlice(omitted, func(commit workcopy.CommitSummary) oid.ID { return commit.ID }))
+	if err != nil || len(rewriting.IsOmitted) == 0 {
+		return err
+	}
+	var paths []string
+	if !r.options.Discards {
+		if paths, err = r.workingCopy.ListDependentPaths(ctx, rewriting); err != nil {
+			return err
+		}
+	}
+	if len(paths) > 0 {
+		return refuse(CodeMergeConflict,
+			fmt.Sprintf("Your commits on %s build on changes of %s to %s, which the server has lost too. The branch is unchanged.",
+				explain.FormatName(follower), formatAuthors(omitted), summarizePaths(paths)),
+			"Repeat the command after their resend, or treat their commits as yours:  git causal resend --all",
+			"Or leave the missing commits in this clone only:  git causal resend --discard")
+	}
+	// A branch that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
+	branch, _, _ := r.server.GetBranch(ctx, work.Branch)
+	rewriting.Resolve = r.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
+	newTip, err := r.workingCopy.Rewrite(ctx, oldTip, rewriting)
+	if err == nil {
+		err = r.moveLocalBranch(ctx, follower, oldTip, newTip)
+	}
+	if !isObstructed(err) {
+		return err
+	}
+	remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
+	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+		remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
+			tip, work.Commit, shellescape.Quote(follower))
+	}
+	return refuse(CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
+}
+
+// moveLocalBranch also updates the worktree that has the branch checked out, if there is one.
+func (s *Session) moveLocalBranch(ctx context.Context, branch string, oldTip, newTip oid.ID) error {
+	if branch == s.workingCopy.Branch {
+		return s.moveBranch(ctx, newTip)
+	}
+	worktree, err := s.workingCopy.OpenWorktree(ctx, branch)
+	if err != nil {
+		return err
+	}
+	if worktree == nil {
+		return s.workingCopy.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+branch, newTip.String(), oldTip.String())
+	}
+	defer worktree.Close()
+	worktree.Git = s.workingCopy.Git
+	worktree.Git.Directory = worktree.Root
+	return worktree.MoveBranch(ctx, newTip)
+}
+
+// followRepeatedPushes fast-forwards the current branch to its repeated pushes, which a pull without setup may have dropped from it.
+func (r *resender) followRepeatedPushes(ctx context.Context) error {
+	name := cmp.Or(r.workingCopy.GetUpstream(r.workingCopy.Branch), r.workingCopy.Branch)
+	if !slices.ContainsFunc(r.result.Repeated, func(push RepeatedPush) bool { return push.Branch == name }) {
+		return nil
+	}
+	isBehind, err := r.workingCopy.IsAncestor(ctx, r.workingCopy.Head, r.serverTips[name])
+	if err != nil || !isBehind || r.workingCopy.Head == r.serverTips[name] {
+		return err
+	}
+	return r.moveBranch(ctx, r.serverTips[name])
+}

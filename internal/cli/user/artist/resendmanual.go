@@ -1,0 +1,142 @@
+package artist
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/plan/resend"
+	"causal.example/causal/internal/git/oid"
+)
+
+// listManualSteps reports the lost retracts, forced updates, deletions and tags with their commands, and settles them.
+// Retracts are first, because a forced update may replace a retracted edit.
+func (r *resender) listManualSteps(ctx context.Context) error {
+	record, err := r.store.ReadPushRecord()
+	if err != nil || record.CountLostManualSteps() == 0 {
+		return err
+	}
+	updatesByRef := map[string][]lockview.RefUpdate{}
+	for _, update := range record.Updates {
+		if update.IsLost && !update.IsFastForward() && !r.options.Discards {
+			updatesByRef[update.Ref] = append(updatesByRef[update.Ref], update)
+		}
+	}
+	for _, retract := range record.Retracts {
+		for _, edits := range slices.Backward(retract.Voided) {
+			if err == nil && retract.IsLost && !r.options.Discards {
+				err = r.listLostRetract(ctx, edits)
+			}
+		}
+	}
+	for _, ref := range slices.Sorted(maps.Keys(updatesByRef)) {
+		if err == nil {
+			err = r.listLostUpdates(ctx, updatesByRef[ref])
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+		record.SettleUpdates(func(update lockview.RefUpdate) bool { return !update.IsFastForward() })
+		record.Retracts = slices.DeleteFunc(record.Retracts, func(retract lockview.Retract) bool { return retract.IsLost })
+	})
+}
+
+func (r *resender) listLostRetract(ctx context.Context, edits api.VoidedEdits) error {
+	link, err := r.findLink(ctx, edits, edits.Paths[0])
+	if err != nil || link.Void {
+		return err
+	}
+	command := explain.FormatRetractCommand(explain.RetractCommand{Branch: edits.Branch, Paths: edits.Paths})
+	if link.Revision == "" {
+		r.addRemaining("The server has lost your retract of %s, and that edit by %s too. If the edit is pushed again, retract it again.",
+			summarizePaths(edits.Paths), explain.FormatName(edits.Author))
+	} else {
+		r.addRemaining("The edit of %s that you had retracted is live again. If it is still not needed:  %s", summarizePaths(edits.Paths), command)
+	}
+	return nil
+}
+
+// listLostUpdates reports the step that repeats updates, the lost forced updates, deletions or tags of one ref.
+func (r *resender) listLostUpdates(ctx context.Context, updates []lockview.RefUpdate) (err error) {
+	last := updates[len(updates)-1]
+	var tip oid.ID
+	if last.IsBranch() {
+		tip, err = r.fetchServerTip(ctx, last.GetBranch())
+	} else {
+		r.followReplica()
+		tip, err = r.workingCopy.ReadServerRef(ctx, last.Ref)
+	}
+	if err != nil {
+		return err
+	}
+	name, refspec := explain.FormatName(last.Ref), formatID(last.NewTip)+":"+last.Ref
+	summary := "The server has lost your push of " + last.NewTip.String()[:12] + " to " + name
+	if last.NewTip.IsZero() {
+		summary = "The server has lost your deletion of " + name
+	} else if !last.RemovedTip.IsZero() {
+		summary = strings.Replace(summary, "push", "forced push", 1)
+	}
+	graph := newCommitGraph(ctx, r.workingCopy)
+	switch resend.FindManualStep(updates, tip, graph) {
+	case resend.StepNone:
+	case resend.StepPush:
+		r.addRemaining("%s. To repeat it:  %s", summary, shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, refspec}))
+	case resend.StepReplace:
+		r.addRemaining("%s, which is at %.12s again. Unless someone has put that back on purpose:  %s", summary, tip,
+			shellescape.QuoteCommand([]string{"git", "push", "--force-with-lease=" + last.Ref + ":" + tip.String(), r.workingCopy.Remote, refspec}))
+	case resend.StepReview:
+		r.addRemaining("%s, which is at %.12s now. A repetition would remove newer work too, so check it and revert what is not needed.", summary, tip)
+	}
+	return graph.err
+}
+
+// listUnrecordedRefs names, after a restore, the local tags and commits that the server lacks, apart from those of missing and of
+// the push record. The clone cannot tell whether it has pushed them: stock Git keeps no record of a pushed tag or of a submit.
+func (r *resender) listUnrecordedRefs(ctx context.Context, missing []missingWork) error {
+	if r.remote.GetEpoch() == api.FirstEpoch || r.options.Discards {
+		return nil
+	}
+	record, err := r.store.ReadPushRecord()
+	if err != nil {
+		return err
+	}
+	tips, err := r.workingCopy.ListTags(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(tips, func(ref string, tag oid.ID) bool { return record.FindLastUpdate(ref).NewTip == tag })
+	branches, err := r.workingCopy.ListUnpushedBranches(ctx)
+	for _, branch := range branches {
+		ref := api.BranchRefPrefix + branch
+		if err == nil && !slices.ContainsFunc(missing, func(work missingWork) bool { return work.Branch == branch }) {
+			if tips[ref], err = r.workingCopy.ResolveCommit(ctx, ref); record.FindLastUpdate(ref).NewTip == tips[ref] {
+				delete(tips, ref)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	queries := mapSlice(slices.Sorted(maps.Keys(tips)), func(ref string) api.BranchRevision {
+		return api.BranchRevision{Ref: ref, Revision: tips[ref].String()}
+	})
+	isMissing, err := findMissingRevisions(ctx, r.server, queries)
+	for _, query := range queries {
+		if branch, isBranch := strings.CutPrefix(query.Ref, api.BranchRefPrefix); isMissing[query] && isBranch {
+			r.addRemaining("The server lacks commits of local branch %s, and no push of them is recorded. To send them:  "+
+				"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
+		} else if isMissing[query] {
+			r.addRemaining("The server lacks this clone's %s. If it had that tag before the restore:  %s",
+				explain.FormatName(query.Ref), shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, query.Ref}))
+		}
+	}
+	return err
+}
