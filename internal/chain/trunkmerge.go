@@ -25,6 +25,9 @@ import (
 //
 // A retract can also leave the trunk below a commit in its history. A merge with that
 // commit as its base then gets the trunk's content, as Git chose. The edit stays the head.
+//
+// For Push.SubmitMerge, fork is the old tip, on any branch. Only condition 3 and the files that the merge changes
+// there are examined. Any other file has the content, links and anchors of fork, so it stays at the position of fork.
 
 const (
 	// firstSearchBudget is the number of commits and changes that each way to
@@ -82,6 +85,9 @@ func (e *evaluation) findTrunkFork(step *step) (oid.ID, error) {
 	if !e.push.SkipsTrunkChanges || !step.isMerge || slices.Contains(step.parents, oid.Zero) {
 		return oid.Zero, nil
 	}
+	if e.isSubmitMerge(step) {
+		return step.parents[0], nil
+	}
 	if !step.isNewCommit && (step.parents[0] == step.commit || step.parents[0] == step.scope.TrunkTip) {
 		return oid.Zero, nil
 	}
@@ -97,6 +103,10 @@ func (e *evaluation) findTrunkFork(step *step) (oid.ID, error) {
 		return oid.Zero, err
 	}
 	return forks[0], nil
+}
+
+func (e *evaluation) isSubmitMerge(step *step) bool {
+	return step.commit == e.push.SubmitMerge && step.isNewCommit && step.spansUpdate
 }
 
 func (s *trunkMergeSearch) spendBudget(count int) error {
@@ -116,6 +126,12 @@ func (s *trunkMergeSearch) measureFullDiff() error {
 }
 
 func (s *trunkMergeSearch) collectKeys() error {
+	if s.isSubmitMerge(s.step) {
+		if err := s.addReusedKeys(s.step.commit); err != nil {
+			return err
+		}
+		return s.addChangedKeys(s.fork, s.step.commit)
+	}
 	if err := s.requireShortCheck(s.fork); err != nil {
 		return err
 	}

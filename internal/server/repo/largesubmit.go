@@ -87,7 +87,7 @@ func (s *Service) stageSubmit(ctx context.Context, next *submit) (err error) {
 			link := stagedLink{anchor.File, anchor.LinkIndex}
 			staged.anchors[link] = append(staged.anchors[link], anchor.Commit)
 		}
-		staged.unlandedCommits, staged.changeCounts = next.rebuilt.unlanded, next.rebuilt.changeCounts
+		staged.unlandedCommits, staged.changeCounts = next.landing.unlanded, next.landing.changeCounts
 		if staged.changeCounts == nil {
 			staged.changeCounts, err = treemerge.CountChanges(ctx, next.incoming.Reader, staged.unlandedCommits)
 		}

@@ -21,7 +21,7 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 		if err != nil {
 			return nil, err
 		}
-		submitted := api.SubmittedPrefix + next.rebuilt.revision.String()
+		submitted := api.SubmittedPrefix + next.landing.revision.String()
 		if attempt == nil {
 			// An earlier attempt committed just before the majority was lost.
 			return []string{submitted}, nil
@@ -32,8 +32,8 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 		} else {
 			pushID, err = s.journalPush(ctx, next.request, attempt)
 		}
-		if api.GetCode(err) == api.CodeRefMoved && next.rebuilt.oldTip != previousTip {
-			previousTip = next.rebuilt.oldTip
+		if api.GetCode(err) == api.CodeRefMoved && next.landing.oldTip != previousTip {
+			previousTip = next.landing.oldTip
 			continue // A concurrent push was journaled first.
 		}
 		messages, err := s.reportProvisionalPush(ctx, next.request, pushID, err, cause)
@@ -44,7 +44,7 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 	}
 }
 
-// planProvisionalLanding sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
+// planProvisionalLanding sets next.landing and returns its push, or nil if all its commits have landed on the committed tip.
 func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
 	entries := s.listOrderedEntries(next.request.Repository)
 	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
@@ -57,10 +57,10 @@ func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, caus
 			return cmp.Or(err, cause)
 		}
 		if revision, err := next.findCommittedRevision(objects, committedTip); err != nil || !revision.IsZero() {
-			next.rebuilt = submitLanding{revision: revision}
+			next.landing = submitLanding{revision: revision}
 			return err
 		}
-		if next.rebuilt, err = next.planLanding(objects, rules, visibleTip, next.incoming); err != nil {
+		if next.landing, err = next.planLanding(objects, rules, visibleTip, next.incoming); err != nil {
 			return err
 		}
 		if visibleTip != committedTip {

@@ -156,7 +156,7 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
 		Scope: p.options.scope, Overwrite: p.options.overwrite,
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
-		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport,
+		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport, SubmitMerge: p.submitMerge,
 	}
 	for _, command := range commands {
 		if !isBranchRef(command.Ref) {

@@ -25,8 +25,8 @@ type submit struct {
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
-	// rebuilt is from the latest evaluation.
-	rebuilt submitLanding
+	// landing is from the latest evaluation.
+	landing submitLanding
 }
 
 // getTargetRef returns the ref that command moves, which for a submit is a branch.
@@ -58,7 +58,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 		return nil, err
 	}
 	s.finishUnlock(ctx, request, next.attempt)
-	return append(next.attempt.messages, api.SubmittedPrefix+next.rebuilt.revision.String()), nil
+	return append(next.attempt.messages, api.SubmittedPrefix+next.landing.revision.String()), nil
 }
 
 // landSubmit prepares and commits a submit. It always commits through the sequencer, because
@@ -97,9 +97,9 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 		return err
 	}
 	if exists {
-		u.rebuilt, err = u.planLanding(objects, rules, ref.Tip, workspace)
+		u.landing, err = u.planLanding(objects, rules, ref.Tip, workspace)
 	} else {
-		u.rebuilt = submitLanding{newTip: u.tip, revision: u.tip}
+		u.landing = submitLanding{newTip: u.tip, revision: u.tip}
 		_, err = s.findBranch(u.refName)
 	}
 	if err != nil {
@@ -111,7 +111,7 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	if err := u.attempt.evaluate(s); err != nil {
 		return err
 	}
-	if u.rebuilt.newTip != ref.Tip {
+	if u.landing.newTip != ref.Tip {
 		u.attempt.submitOldTip = ref.Tip.String()
 		u.recordLanding(s)
 		return nil
@@ -124,22 +124,22 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 
 // recordLanding writes what a repetition of the submit needs for the same reply.
 func (u *submit) recordLanding(s *session) {
-	if !u.options.unlock && !u.rebuilt.oldTip.IsZero() && slices.ContainsFunc(u.attempt.plan.PushedFiles, s.isHeldByCaller) {
-		s.keys.SubmitBase(u.refName, u.tip).Put(s.txn, u.rebuilt.oldTip)
+	if !u.options.unlock && !u.landing.oldTip.IsZero() && slices.ContainsFunc(u.attempt.plan.PushedFiles, s.isHeldByCaller) {
+		s.keys.SubmitBase(u.refName, u.tip).Put(s.txn, u.landing.oldTip)
 	}
-	if u.rebuilt.newTip != u.tip {
-		s.keys.SubmittedCommit(u.refName, u.tip).Put(s.txn, u.rebuilt.newTip)
+	if u.landing.newTip != u.tip {
+		s.keys.SubmittedCommit(u.refName, u.tip).Put(s.txn, u.landing.newTip)
 	}
 }
 
-// newAttempt returns the push of u.rebuilt, whose commits are in workspace.
+// newAttempt returns the push of u.landing, whose commits are in workspace.
 func (u *submit) newAttempt(workspace *gitstore.Incoming) *pushAttempt {
 	attempt := &pushAttempt{
-		commands: []gitproto.Command{{Ref: u.refName, Old: u.rebuilt.oldTip, New: u.rebuilt.newTip}},
+		commands: []gitproto.Command{{Ref: u.refName, Old: u.landing.oldTip, New: u.landing.newTip}},
 		options:  u.options, incoming: workspace, prepared: u.prepared,
 	}
-	if u.rebuilt.changeCounts != nil {
-		attempt.submitMerge = u.rebuilt.newTip
+	if u.landing.changeCounts != nil {
+		attempt.submitMerge = u.landing.newTip
 	}
 	return attempt
 }

@@ -23,7 +23,7 @@ func (u *submit) unlockLandedSubmit(objects *history) error {
 		if err != nil {
 			return err
 		}
-		commits, err := objects.listExclusiveCommits(objects.git, u.rebuilt.revision, base)
+		commits, err := objects.listExclusiveCommits(objects.git, u.landing.revision, base)
 		if err != nil {
 			return err
 		}
