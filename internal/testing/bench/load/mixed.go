@@ -143,7 +143,7 @@ func (m *mixedTraffic) listStreams(ctx context.Context) []stream {
 func (m *mixedTraffic) checkResults() {
 	for _, submission := range m.trunk.unplaced {
 		m.driver.Record.AddViolation(
-			"the submit of %s was answered with revision %s, which is not its rebuild on the trunk",
+			"the submit of %s was answered with revision %s, which is not its landing on the trunk",
 			submission.getTip().ID,
 			submission.revision,
 		)

@@ -179,7 +179,7 @@ func (s *artistSession) submitEdit(ctx context.Context, grant *record.LockReques
 		return fmt.Errorf("submit %s: %w", path, err)
 	}
 	grant.Release.Received = clock.GetTime()
-	s.File.AcknowledgeEdit(link, landed.revision, grant.Release.Received)
+	s.File.AcknowledgeEdit(link, landed.getTip().ID, grant.Release.Received)
 	s.metrics.addDuration(kindSubmit, s.Office, grant.Release.Received-edit.Sent)
 	return nil
 }

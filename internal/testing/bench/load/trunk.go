@@ -19,8 +19,8 @@ import (
 	"causal.example/causal/internal/testing/bench/repogen"
 )
 
-// replayPattern matches the message of a commit that merges or squashes a provisional push.
-var replayPattern = regexp.MustCompile(`^(Merge|Apply) a provisional push`)
+// replayMessage is in the message of the commit that merges a provisional push.
+const replayMessage = "Merge a provisional push"
 
 var submittedPattern = regexp.MustCompile(api.SubmittedPrefix + `([0-9a-f]{40})`)
 
@@ -33,12 +33,11 @@ func ParseSubmittedRevision(messages string) (oid.ID, error) {
 	return oid.Parse(match[1])
 }
 
-// submittedCommit is a commit with what is needed to rebuild it on another parent.
+// submittedCommit is a commit with what is needed to merge it into a later tip.
 type submittedCommit struct {
 	Commit
 	description object.Commit
 	edits       []repogen.Edit
-	parentTree  *repogen.Tree
 }
 
 // submission is one push to the trunk's submit ref: a line of commits on base, or one merge into it.
@@ -54,13 +53,13 @@ type submission struct {
 	// prepareRetry, if set, runs before each attempt but the first.
 	prepareRetry func(office int) error
 
-	// revision is the commit that the server made of it. lastParent is the last tip that trunk found not to precede it.
+	// revision is the tip that its landing made. lastParent is the last tip that trunk found not to precede it.
 	revision, lastParent oid.ID
 	// repliedRevision is the server's answer. For a repeated push it may be a later tip than revision.
 	repliedRevision oid.ID
 	// isUncertain reports an attempt that was provisional or had an unknown outcome.
 	isUncertain bool
-	// provisionalTips are the answers to provisional attempts. replayCommit is set if a replay merged or squashed one.
+	// provisionalTips are the answers to provisional attempts. replayCommit is set if a replay merged one.
 	provisionalTips []oid.ID
 	replayCommit    *object.Commit
 }
@@ -86,94 +85,69 @@ func (u *submission) addMerge(other Commit, edits []repogen.Edit) {
 
 func (u *submission) appendCommit(edits []repogen.Edit, parents ...Commit) {
 	description, parentTree := describeCommit(u.user, len(edits)), parents[0].Tree
-	// The trailer identifies a rebased copy. Without it, an artist's landing and submit
-	// could also have the same carry commit, which the server lands only once.
+	// Without the trailer, an artist's landing and submit could have the same carry commit, which the server lands only once.
 	description.Message += "\nChange-Id: " + rand.Text() + "\n"
 	commit := addCommit(&u.pack, description, parentTree.Apply(edits, &u.pack), parents...)
-	u.commits = append(u.commits, submittedCommit{commit, description, edits, parentTree})
+	u.commits = append(u.commits, submittedCommit{commit, description, edits})
 }
 
 // resolveRevision sets u.revision to the commit that added the submission to the first-parent history of u.repliedRevision.
 func (u *submission) resolveRevision(history map[oid.ID]*object.Commit) error {
-	last := u.commits[len(u.commits)-1]
+	submitted := u.getTip().ID
 	u.revision = oid.Zero
 	for id := u.repliedRevision; history[id] != nil && len(history[id].Parents) > 0; id = history[id].Parents[0] {
-		// The message of a squash names the provisional tip.
-		isSquash := slices.ContainsFunc(u.provisionalTips, func(tip oid.ID) bool {
-			return strings.Contains(history[id].Message, ".."+tip.String())
-		})
-		if isSquash || isCopyOrMerge(history, id, last.description.Message) {
+		if isOnSecondParentLine(history, submitted, id) {
 			u.revision = id
 		}
 	}
 	if u.revision.IsZero() {
-		return fmt.Errorf("the repeated submit of %s was answered with revision %s, which lacks it", last.ID, u.repliedRevision)
+		return fmt.Errorf("the repeated submit of %s was answered with revision %s, which lacks it", submitted, u.repliedRevision)
 	}
-	if landed := history[u.revision]; replayPattern.MatchString(landed.Message) {
+	if landed := history[u.revision]; strings.Contains(landed.Message, replayMessage) {
 		u.replayCommit = landed
-	}
-	// A replayed copy keeps the commit time of its provisional parent, which the trunk may never get.
-	for index, commit := len(u.commits)-1, history[u.revision]; len(u.provisionalTips) > 0 && index >= 0; index-- {
-		if commit == nil || commit.Message != u.commits[index].description.Message {
-			break
-		}
-		u.commits[index].description.Committer.Time, commit = commit.Committer.Time, history[commit.Parents[0]]
 	}
 	return nil
 }
 
-// isCopyOrMerge reports whether id, or an ancestor through second parents, has message.
-func isCopyOrMerge(history map[oid.ID]*object.Commit, id oid.ID, message string) bool {
+// isOnSecondParentLine reports whether ancestor is id, or its ancestor through second parents.
+func isOnSecondParentLine(history map[oid.ID]*object.Commit, ancestor, id oid.ID) bool {
 	commit := history[id]
-	return commit != nil &&
-		(commit.Message == message || len(commit.Parents) > 1 && isCopyOrMerge(history, commit.Parents[1], message))
+	return id == ancestor || commit != nil && len(commit.Parents) > 1 && isOnSecondParentLine(history, ancestor, commit.Parents[1])
 }
 
-// rebuild returns the commits that a correct server adds to tip for the submission.
-// It returns none if tip has a change that overlaps the submission's.
-func (u *submission) rebuild(tip Commit) []Commit {
-	added := u.applyCommits(tip)
-	if u.replayCommit == nil || len(added) == 0 {
-		return added
-	}
-	description := *u.replayCommit
-	description.Parents = append([]oid.ID{tip.ID}, description.Parents[1:]...)
-	return []Commit{addCommit(&repogen.Pack{}, description, added[len(added)-1].Tree)}
-}
-
-// applyCommits is rebuild without u.replayCommit.
-func (u *submission) applyCommits(tip Commit) (added []Commit) {
-	if u.isMerge && tip.ID == u.base.ID {
-		return []Commit{u.getTip()}
+// buildLanding returns the tip that a correct server makes of tip and the submission.
+// It returns the zero Commit if tip has a change that overlaps the submission's.
+func (u *submission) buildLanding(tip Commit) Commit {
+	last := u.commits[len(u.commits)-1]
+	if tip.ID == u.base.ID && u.replayCommit == nil {
+		return last.Commit
 	}
 	// Only a replay accepts an identical change, or compares just the net changes of a merge.
-	if !u.isUncertain && u.isOverlappedBy(tip) {
-		return nil
+	if u.replayCommit == nil && u.isOverlappedBy(tip) {
+		return Commit{}
 	}
-	var unsent repogen.Pack
-	unsent.IsUnlimitedDepth = true
-	for _, commit := range u.commits {
-		var edits []repogen.Edit
-		for _, edit := range commit.edits {
-			switch tip.Tree.FindBlob(edit.Path) {
-			case edit.Blob:
-			case commit.parentTree.FindBlob(edit.Path):
-				edits = append(edits, edit)
-			default:
-				return nil
-			}
+	var edits []repogen.Edit
+	for _, path := range slices.Compact(slices.Sorted(slices.Values(u.listPaths()))) {
+		original, submitted := u.base.Tree.FindBlob(path), last.Tree.FindBlob(path)
+		switch current := tip.Tree.FindBlob(path); {
+		case submitted == original || submitted == current:
+		case current == original:
+			edits = append(edits, repogen.Edit{Path: path, Blob: submitted})
+		default:
+			return Commit{}
 		}
-		description, parents := commit.description, []Commit{tip}
-		if u.isMerge {
-			description.Message, parents = "Merge a submit into "+api.DefaultBranch+"\n", append(parents, commit.Commit)
-		}
-		if tip.commitTime.After(description.Committer.Time) {
-			description.Committer.Time = tip.commitTime
-		}
-		tip = addCommit(&unsent, description, tip.Tree.Apply(edits, &unsent), parents...)
-		added = append(added, tip)
 	}
-	return added
+	merge := last.description
+	merge.Message, merge.Parents = merge.GetSubject()+"\n", []oid.ID{tip.ID, last.ID}
+	if tip.commitTime.After(merge.Committer.Time) {
+		merge.Committer.Time = tip.commitTime
+	}
+	if u.replayCommit != nil {
+		merge = *u.replayCommit
+		merge.Parents = append([]oid.ID{tip.ID}, merge.Parents[1:]...)
+	}
+	unsent := repogen.Pack{IsUnlimitedDepth: true}
+	return addCommit(&unsent, merge, tip.Tree.Apply(edits, &unsent))
 }
 
 // listPaths returns the files that any unlanded commit of the submission changes, even those whose edit the base has as a squash.
@@ -202,9 +176,9 @@ func (u *submission) findRefusedPath(refusal error) string {
 	return ""
 }
 
-// trunk follows main while the server rebuilds submits on it, in an order that no reply tells.
+// trunk follows main while the server lands submits on it, in an order that no reply tells.
 //
-// A submission comes next exactly if rebuilding it on the known tip gives its revision. A
+// A submission comes next exactly if landing it on the known tip gives its revision. A
 // commit's id covers its tree and history, so this also checks that the server lost and invented nothing.
 type trunk struct {
 	branch *Branch
@@ -303,15 +277,13 @@ func (t *trunk) acknowledge(accepted *submission) {
 			continue
 		}
 		candidate.lastParent = tip.ID
-		added := candidate.rebuild(tip)
-		if len(added) == 0 || added[len(added)-1].ID != candidate.revision {
+		landing := candidate.buildLanding(tip)
+		if landing.ID.IsZero() || landing.ID != candidate.revision {
 			continue
 		}
-		for _, commit := range added {
-			t.branch.Advance(commit)
-		}
+		t.branch.Advance(landing)
 		for _, path := range candidate.listPaths() {
-			if added[len(added)-1].Tree.FindBlob(path) != tip.Tree.FindBlob(path) {
+			if landing.Tree.FindBlob(path) != tip.Tree.FindBlob(path) {
 				t.lastChanges[path] = len(t.branch.listRevisions()) - 1
 			}
 		}

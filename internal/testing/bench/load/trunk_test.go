@@ -36,7 +36,7 @@ func TestTrunkOrdersSubmitsWhoseRepliesArriveOutOfOrder(t *testing.T) {
 	model, submissions := newTestSubmissions("a", "b", "c")
 	tip := model.branch.GetTip()
 	for _, next := range submissions {
-		tip = next.rebuild(tip)[0]
+		tip = next.buildLanding(tip)
 		next.revision = tip.ID
 	}
 	model.acknowledge(submissions[2])
@@ -52,8 +52,10 @@ func TestTrunkRejectsASubmitThatLosesTheOneBeforeIt(t *testing.T) {
 		model, submissions := newTestSubmissions("a", secondPath)
 		first, second := submissions[0], submissions[1].commits[0]
 		first.revision = first.getTip().ID
-		// The server gives the second commit a new parent, and keeps its tree.
-		submissions[1].revision = addCommit(&repogen.Pack{}, second.description, second.Tree, first.getTip()).ID
+		// The server gives its merge the tree of the second commit.
+		merge := second.description
+		merge.Message = merge.GetSubject() + "\n"
+		submissions[1].revision = addCommit(&repogen.Pack{}, merge, second.Tree, first.getTip(), second.Commit).ID
 		model.acknowledge(first)
 		model.acknowledge(submissions[1])
 		require.Equal(t, submissions[1:], model.unplaced, name)
@@ -65,7 +67,7 @@ func TestTrunkChecksTheMergeThatReplayedAProvisionalSubmit(t *testing.T) {
 		model, submissions := newTestSubmissions("a", "b")
 		first, replayed := submissions[0], submissions[1]
 		first.revision = first.getTip().ID
-		tree := replayed.rebuild(first.getTip())[0].Tree
+		tree := replayed.buildLanding(first.getTip()).Tree
 		if losesFirstSubmit {
 			tree = replayed.getTip().Tree
 		}
@@ -73,9 +75,9 @@ func TestTrunkChecksTheMergeThatReplayedAProvisionalSubmit(t *testing.T) {
 		merge.Message, merge.Tree = "Merge a provisional push\n", tree.ID
 		merge.Parents = []oid.ID{first.revision, replayed.getTip().ID}
 		replayed.repliedRevision = new(repogen.Pack).AddCommit(&merge)
-		history := map[oid.ID]*object.Commit{replayed.repliedRevision: &merge}
+		history := map[oid.ID]*object.Commit{replayed.repliedRevision: {Parents: []oid.ID{first.revision, {9}}}}
 		require.ErrorContains(t, replayed.resolveRevision(history), "which lacks it")
-		history[replayed.getTip().ID] = &replayed.commits[0].description
+		history[replayed.repliedRevision] = &merge
 		require.NoError(t, replayed.resolveRevision(history))
 		model.acknowledge(first)
 		model.acknowledge(replayed)
@@ -95,9 +97,9 @@ func TestOnlyAReplayMayLandAChangeThatTheTrunkHas(t *testing.T) {
 	model, submissions := newTestSubmissions("a")
 	identical := submissions[0]
 	landEdit(model, identical.commits[0].edits[0])
-	require.Empty(t, identical.rebuild(model.branch.GetTip()))
-	identical.isUncertain = true
-	require.Len(t, identical.rebuild(model.branch.GetTip()), 1)
+	require.Zero(t, identical.buildLanding(model.branch.GetTip()))
+	identical.replayCommit = &object.Commit{Parents: []oid.ID{{}, identical.getTip().ID}}
+	require.NotZero(t, identical.buildLanding(model.branch.GetTip()))
 }
 
 func TestMergeMayNotLandOnAChangeToAFileOfItsUnlandedCommits(t *testing.T) {
@@ -106,9 +108,9 @@ func TestMergeMayNotLandOnAChangeToAFileOfItsUnlandedCommits(t *testing.T) {
 	merge := newSubmission(side.user, side.base)
 	merge.addMerge(side.getTip(), side.commits[0].edits)
 	landEdit(model, repogen.Edit{Path: "a", Blob: oid.ID{3}})
-	require.Len(t, merge.rebuild(model.branch.GetTip()), 1)
+	require.NotZero(t, merge.buildLanding(model.branch.GetTip()))
 	merge.mergedPaths = []string{"a"}
-	require.Empty(t, merge.rebuild(model.branch.GetTip()))
+	require.Zero(t, merge.buildLanding(model.branch.GetTip()))
 }
 
 func TestTrunkRemembersAnOverlapThatALaterLandingUndid(t *testing.T) {

@@ -21,15 +21,16 @@ const submitStride = 97
 
 // submitter is an artist who has locked some files and submits them one by one.
 type submitter struct {
-	office    int
-	user      *protocol.User
-	paths     []string
-	objects   []repogen.LFSObject
-	revisions []string
+	office  int
+	user    *protocol.User
+	paths   []string
+	objects []repogen.LFSObject
+	// commits were submitted, and revisions are the tips that they made.
+	commits, revisions []string
 }
 
 // measureSubmits bases every commit on the same tip of main, so the server must
-// rebuild all but the first. A refusal fails the benchmark: the files are unrelated.
+// merge all but the first. A refusal fails the benchmark: the files are unrelated.
 func measureSubmits(ctx context.Context, s *session) error {
 	submitters := make([]submitter, pickByScale(s, 12, 120))
 	submitCount := pickByScale(s, 5, 25)
@@ -92,7 +93,7 @@ func (s *session) submitAll(artist *submitter, base load.Commit, histogram *late
 			return fmt.Errorf("submit %s: %w", path, err)
 		}
 		histogram.Add(time.Since(start))
-		artist.revisions = append(artist.revisions, revision.String())
+		artist.commits, artist.revisions = append(artist.commits, commit.ID.String()), append(artist.revisions, revision.String())
 	}
 	return nil
 }
@@ -105,8 +106,8 @@ func (s *session) checkSubmittedChains(ctx context.Context, artist *submitter) e
 		if err != nil {
 			return err
 		}
-		if len(chain.Links) != 1 || chain.Links[0].Revision != artist.revisions[index] || chain.Lock != nil {
-			s.Record.AddViolation("after the submit of %s as %s, its chain is %+v", path, artist.revisions[index], chain)
+		if len(chain.Links) != 1 || chain.Links[0].Revision != artist.commits[index] || chain.Lock != nil {
+			s.Record.AddViolation("after the submit of %s as %s, its chain is %+v", path, artist.commits[index], chain)
 		}
 	}
 	return nil

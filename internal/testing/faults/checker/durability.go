@@ -24,19 +24,17 @@ func checkChainOrder(report *Report, key fileKey, steps []step) {
 			revisions[link.Content] = link.Revision
 		}
 	}
-	isAttempted := map[string]bool{}
 	for _, step := range steps {
 		links := step.file.Links
 		if len(links) > 0 {
 			isPrefix := slices.EqualFunc(links, longest[:len(links)], func(left, right history.Link) bool { return left.Revision == right.Revision })
 			report.require(RuleChainOrder, isPrefix, "%v is not a prefix of %+v", describedOperation{step.Operation}, longest)
 		}
-		// Only an edit has a subject. A repeated submit may name a later tip of the trunk.
-		if step.Subject != "" && step.Code == history.Accepted && (step.Kind == history.KindPush || !isAttempted[step.RequestID]) {
-			report.require(RuleChainOrder, revisions[step.file.Content] == step.Revision,
+		// Only an edit has a subject. Its link is the pushed commit, also if a submit has landed as a merge.
+		if step.Subject != "" && step.Code == history.Accepted {
+			report.require(RuleChainOrder, revisions[step.file.Content] == step.RequestID,
 				"%v has revision %q in the chain", describedOperation{step.Operation}, revisions[step.file.Content])
 		}
-		isAttempted[step.RequestID] = true
 	}
 }
 
@@ -147,11 +145,14 @@ func checkCommits(report *Report, audit *history.Audit, pushes map[string]push) 
 		const format = "replica %s has %d copies of the commit of %v"
 		switch {
 		case operation.IsProvisional:
-			// The acknowledged revision of a submit is the rebuilt one.
-			count = commits.reachable[operation.Revision]
+			if count = commits.reachable[operation.Revision]; operation.Kind == history.KindSubmit {
+				count = commits.reachable[operation.RequestID] // A replay can leave out the provisional merge.
+			}
 			report.require(RuleProvisionalKept, count == 1, format, audit.Replica, count, operation)
 		case operation.Code == history.Accepted:
 			report.require(RuleDurable, count == 1, format, audit.Replica, count, operation)
+			isKept := operation.Kind != history.KindSubmit || commits.reachable[operation.RequestID]*commits.reachable[operation.Revision] == 1
+			report.require(RuleDurable, isKept, "replica %s lacks the commit or the revision of %v", audit.Replica, operation)
 		case push.isUnknown:
 			report.require(RuleChainOrder, count <= 1, format, audit.Replica, count, operation)
 		default:

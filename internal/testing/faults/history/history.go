@@ -60,7 +60,7 @@ type Operation struct {
 	RequestID string `json:"request_id,omitempty"`
 	Scope     string `json:"scope,omitempty"`
 	Branch    string `json:"branch,omitempty"`
-	// Subject is the unique subject of a pushed commit, which survives a rebase.
+	// Subject is the unique subject of a pushed commit, which a copy of it would share.
 	Subject string `json:"subject,omitempty"`
 	// OldTip is the tip that a push expects.
 	OldTip string `json:"old_tip,omitempty"`
@@ -197,7 +197,7 @@ type Audit struct {
 	Reachable []string `json:"reachable"`
 	// Retained lists other commits that the replica served by id.
 	Retained []string `json:"retained,omitempty"`
-	// TrunkSubjects has the subject of each commit on a trunk.
+	// TrunkSubjects has the subject of each commit on a trunk, other than merges.
 	TrunkSubjects []string `json:"trunk_subjects"`
 	// Diverged lists the revisions that the API reports as diverged.
 	Diverged []string `json:"diverged,omitempty"`

@@ -143,7 +143,7 @@ func auditCommits(ctx context.Context, git gitcli.Runner, audit *history.Audit, 
 	for output, arguments := range map[*[]string][]string{
 		&refLines:            {"for-each-ref", "--format=%(refname) %(objectname)"},
 		&audit.Reachable:     {"rev-list", "--all"},
-		&audit.TrunkSubjects: {"log", "--format=%s", "refs/heads/" + api.DefaultBranch, "refs/heads/" + secondScope},
+		&audit.TrunkSubjects: {"log", "--no-merges", "--format=%s", "refs/heads/" + api.DefaultBranch, "refs/heads/" + secondScope},
 	} {
 		text, err := git.Read(ctx, arguments...)
 		if err != nil {
