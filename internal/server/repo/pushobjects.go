@@ -176,12 +176,14 @@ func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm
 type lfsPointers struct {
 	// unrecordedPaths has a path of each object without a record.
 	unrecordedPaths map[blobstore.Object]string
+	// recordedPaths has a path of each other object.
+	recordedPaths map[blobstore.ID]string
 	// smallObjects are those that could consist of conflict markers.
 	smallObjects []blobstore.ID
 }
 
 func (h *history) listLFSPointers(roots []oid.ID) (lfsPointers, error) {
-	pointers := lfsPointers{unrecordedPaths: map[blobstore.Object]string{}}
+	pointers := lfsPointers{unrecordedPaths: map[blobstore.Object]string{}, recordedPaths: map[blobstore.ID]string{}}
 	err := h.git.ListIntroduced(h.ctx, roots, func(file gitstore.File) error {
 		class, err := h.git.ClassifyBlob(file.ID)
 		if err != nil || class.Kind != gitstore.BlobLFSPointer || class.Pointer.Size == 0 {
@@ -195,6 +197,8 @@ func (h *history) listLFSPointers(roots []oid.ID) (lfsPointers, error) {
 		if _, isListed := pointers.unrecordedPaths[needed]; !isListed {
 			if record, _ := h.keys.LFSObject(id).Get(h.view); record.Size != needed.Size {
 				pointers.unrecordedPaths[needed] = file.Path
+			} else {
+				pointers.recordedPaths[id] = file.Path
 			}
 		}
 		return err

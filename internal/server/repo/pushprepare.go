@@ -86,6 +86,9 @@ func (s *Service) preparePush(
 		missing, err := s.objects.ConfirmLFS(ctx, request.Repository, prepared.gcEpoch, unanswered)
 		return append(missing, knownMissing...), err
 	})
+	if prepared.err == nil && !attempt.options.isImport {
+		prepared.err = s.refuseLostLFS(ctx, request.Repository, prepared.pointers.recordedPaths)
+	}
 	// The first push and an import can have millions of objects, of which few are checked against a chain.
 	if prepared.err == nil && !isFirstPush && !attempt.options.isImport {
 		s.readSmallLFSObjects(ctx, request.Repository, prepared)
