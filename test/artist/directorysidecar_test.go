@@ -108,7 +108,7 @@ func TestRescueOfAWholeDirectoryMoveTakesTheDirectorysSidecar(t *testing.T) {
 			bob.RunGit("commit", "-m", "Move the lamps")
 		}
 
-		require.Contains(t, bob.runCausal("rescue"), "by alice on branch main, alice on branch props\n")
+		require.NotContains(t, bob.runCausal("rescue"), "Assets/Lamps.meta\n  your version")
 
 		bob.expectFile(lampTexture, "\x00v0")
 		bob.expectChanges()

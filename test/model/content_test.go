@@ -23,6 +23,8 @@ const (
 	// textureExtension is that of the files that have a sidecar with a GUID.
 	textureExtension = ".png"
 	sidecarSuffix    = ".meta"
+	// pairedSuffix ends the id of an edit that also adds a setting to the sidecar.
+	pairedSuffix = "&setting"
 
 	binaryPrefix = "\x00\n"
 	// sectionCount is the number of regions of a text file that merge without a conflict.
@@ -59,6 +61,8 @@ type version struct {
 	redirectTarget string
 	// guid is set for a sidecar.
 	guid string
+	// settings are, for a sidecar, the ids of the edits of its asset that have changed it too.
+	settings set
 	// hasSeveralGUIDs reports a sidecar whose conflict was resolved by keeping both sides.
 	hasSeveralGUIDs bool
 	// otherGUID is then the GUID before guid.
@@ -110,11 +114,15 @@ func (s snapshot) listChangedPaths(other snapshot) set {
 	return changed
 }
 
-// isSidecarSeparated reports a texture whose sidecars are not exactly those beside its files.
+// isSidecarSeparated reports a texture whose sidecars are not exactly those beside its files, or have other
+// settings than the edits of those files made.
 func (s snapshot) isSidecarSeparated(asset string) bool {
 	for filePath, file := range s {
 		if file.asset == asset && s[filePath+sidecarSuffix].guid != computeGUID(asset) {
 			return path.Ext(asset) == textureExtension
+		}
+		if file.asset == asset && !maps.Equal(file.listPairedEdits(), s[filePath+sidecarSuffix].settings) {
+			return true
 		}
 		hasGUID := file.guid == computeGUID(asset) || file.otherGUID == computeGUID(asset)
 		if hasGUID && s[strings.TrimSuffix(filePath, sidecarSuffix)].asset != asset {
@@ -123,6 +131,15 @@ func (s snapshot) isSidecarSeparated(asset string) bool {
 	}
 	return false
 }
+
+func (v version) listPairedEdits() set {
+	paired := maps.Clone(v.edits)
+	maps.DeleteFunc(paired, func(edit string, _ bool) bool { return !strings.HasSuffix(edit, pairedSuffix) })
+	return paired
+}
+
+// getOwnerPath returns the path of the file whose lock covers filePath.
+func getOwnerPath(filePath string) string { return strings.TrimSuffix(filePath, sidecarSuffix) }
 
 // isBinaryPath also accepts the name of an asset.
 func isBinaryPath(filePath string) bool {
@@ -200,7 +217,7 @@ func (c contentStore) parseBlob(path, blob string) version {
 }
 
 func (c contentStore) parseContent(path, content string) version {
-	parsed := version{digest: computeDigest(content), edits: set{}}
+	parsed := version{digest: computeDigest(content), edits: set{}, settings: set{}}
 	parsed.isCorrupt = isBinaryPath(path) && c.byDigest[parsed.digest] == ""
 	for line := range strings.Lines(content) {
 		fields := strings.Fields(line)
@@ -212,6 +229,8 @@ func (c contentStore) parseContent(path, content string) version {
 			parsed.asset = fields[1]
 		case "edit":
 			parsed.edits[fields[1]] = true
+		case "setting:":
+			parsed.settings[fields[1]] = true
 		case "redirect":
 			parsed.redirectTarget = fields[1]
 		case "guid:":

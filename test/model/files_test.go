@@ -80,7 +80,24 @@ func (w *world) prepareFile(actor *workingCopy, path string, arguments map[strin
 	return (isLocked || actor.isOffline || !isBinaryPath(path)) && actor.hasFile(path)
 }
 
+// writeSetting edits the sidecar of path, if it has one. It edits the file too if isPaired is set.
+func (w *world) writeSetting(actor *workingCopy, path string, isPaired bool) bool {
+	if actor.state.files[path+sidecarSuffix].guid == "" {
+		return false
+	}
+	sidecarPath, edit := actor.getPath(path+sidecarSuffix), w.newEditID(path)
+	line := "size: " + edit + "\n"
+	if isPaired {
+		line = "setting: " + edit + pairedSuffix + "\n"
+		writeFile(actor.getPath(path), w.contents.addEdit(readOptionalFile(actor.getPath(path)), edit+pairedSuffix, 0))
+	}
+	writeFile(sidecarPath, readOptionalFile(sidecarPath)+line)
+	w.recordUserChange(actor, "add %q to the sidecar of %s", line, path)
+	return true
+}
+
 // editFile edits path, and makes the changes of addUnrelatedChanges. With refer=yes, it refers to the created file.
+// The argument sidecar is "also" or "only" for an edit of the sidecar.
 func (w *world) editFile(actor *workingCopy, arguments map[string]string) bool {
 	path := arguments["path"]
 	if !w.prepareFile(actor, path, arguments) || !actor.isEditable(path) {
@@ -90,7 +107,9 @@ func (w *world) editFile(actor *workingCopy, arguments map[string]string) bool {
 	if arguments["refer"] == "yes" {
 		referencedPath = arguments["create"]
 	}
-	w.writeEdit(actor, path, referencedPath)
+	if kind := arguments["sidecar"]; kind == "" || !w.writeSetting(actor, path, kind == "also") {
+		w.writeEdit(actor, path, referencedPath)
+	}
 	return w.addUnrelatedChanges(actor, arguments)
 }
 

@@ -199,6 +199,9 @@ func (g *generator) drawFileArguments(w *world, actor *workingCopy, next *step) 
 	}
 	switch next.action {
 	case "edit":
+		if path.Ext(source) == textureExtension && g.random.IntN(2) == 0 {
+			arguments["sidecar"] = g.drawOne("also", "also", "only")
+		}
 		if g.random.IntN(3) == 0 {
 			arguments["also"] = g.drawOne(codePath, codePath, g.drawPath(actor, false))
 		}

@@ -140,7 +140,7 @@ func (c harmlessChecker) readLinks(path string) []link {
 }
 
 func (c harmlessChecker) isUnmergeable(path string) bool {
-	return isBinaryPath(path) || (path == scenePath && c.isSceneLockable)
+	return isBinaryPath(getOwnerPath(path)) || (path == scenePath && c.isSceneLockable)
 }
 
 // isUndecided reports a path whose attributes have changed, which this file does not model.
@@ -171,8 +171,18 @@ func (c harmlessChecker) containsHead(source *commit, path string, links []link)
 // isCurrent reports whether files has the head's content of every unmergeable path, and no link is void.
 func (c harmlessChecker) isCurrent(files snapshot) bool {
 	return c.isHistorySimple() && !slices.ContainsFunc(c.oracle.listKnownPaths(), func(path string) bool {
-		return c.isUnmergeable(path) && getHead(c.readLinks(path)).digest != files[path].digest
+		return c.isUnmergeable(path) && slices.ContainsFunc(listGroupPaths(path), func(member string) bool {
+			return getHead(c.readLinks(member)).digest != files[member].digest
+		})
 	})
+}
+
+// listGroupPaths returns path, and that of its sidecar if it is a texture.
+func listGroupPaths(filePath string) []string {
+	if path.Ext(filePath) == textureExtension {
+		return []string{filePath, filePath + sidecarSuffix}
+	}
+	return []string{filePath}
 }
 
 // isHistorySimple reports one scope in which nothing was retracted or copied and no attribute has changed.
@@ -184,7 +194,7 @@ func (c harmlessChecker) isHistorySimple() bool {
 // findHolder returns the name of the working copy that took the lock of path, or "".
 func (c harmlessChecker) findHolder(path string) string {
 	for _, lock := range c.locks {
-		if lock.Path == path && lock.Scope == c.scope {
+		if lock.Path == getOwnerPath(path) && lock.Scope == c.scope {
 			return c.lockHolders[lock.ID]
 		}
 	}
@@ -193,17 +203,27 @@ func (c harmlessChecker) findHolder(path string) string {
 
 func (c harmlessChecker) explainLock(path string, isSync bool) string {
 	file, holder := c.actor.state.files[path], c.findHolder(path)
-	isModified := file.digest != c.base.files[path].digest || slices.ContainsFunc(c.unpushed, func(made *commit) bool {
-		return len(made.parents) > 1 || made.files[path].digest != file.digest
+	isModified := slices.ContainsFunc(listGroupPaths(path), func(member string) bool {
+		digest := c.actor.state.files[member].digest
+		return digest != c.base.files[member].digest || slices.ContainsFunc(c.unpushed, func(made *commit) bool {
+			return len(made.parents) > 1 || made.files[member].digest != digest
+		})
 	})
 	if file.asset == "" || !c.isUnmergeable(path) || c.isUndecided(path) || isModified ||
 		(holder != "" && holder != c.actor.name) {
 		return ""
 	}
-	links := c.readLinks(path)
-	if c.containsHead(c.base, path, links) && c.containsHead(c.getTip(), path, links) {
-		return fmt.Sprintf("%s is free, and the working copy and its branch have the head", path)
+	lacksHead := func(member string) bool {
+		links := c.readLinks(member)
+		return !c.containsHead(c.base, member, links) || !c.containsHead(c.getTip(), member, links)
 	}
+	if !slices.ContainsFunc(listGroupPaths(path), lacksHead) {
+		return fmt.Sprintf("%s is free, and the working copy and its branch have the heads of its group", path)
+	}
+	if slices.ContainsFunc(listGroupPaths(path)[1:], func(sidecar string) bool { return lacksHead(sidecar) && !c.hasOnlyNewerSettings(sidecar) }) {
+		return ""
+	}
+	links := c.readLinks(path)
 	index := slices.IndexFunc(links, func(candidate link) bool { return candidate.digest == file.digest })
 	if !isSync || index < 0 || hasVoidLink(links) || len(c.unpushed) > 0 || c.hasChanges(c.actor) {
 		return ""
@@ -219,6 +239,17 @@ func (c harmlessChecker) explainLock(path string, isSync bool) string {
 		return ""
 	}
 	return fmt.Sprintf("%s is free, its newer links are edits on a live branch, and there is no local change", path)
+}
+
+// hasOnlyNewerSettings reports whether the links of sidecar that the working copy lacks are edits on a live branch.
+func (c harmlessChecker) hasOnlyNewerSettings(sidecar string) bool {
+	file, links := c.actor.state.files[sidecar], c.readLinks(sidecar)
+	index := slices.IndexFunc(links, func(candidate link) bool { return candidate.digest == file.digest })
+	isOnBranch := slices.ContainsFunc(sharedBranches, func(branch string) bool {
+		return c.observer.listAncestors(c.tips[branch])[getHead(links).revision] && c.getScope(branch) == c.scope
+	})
+	return index >= 0 && isOnBranch && !hasVoidLink(links) &&
+		!slices.ContainsFunc(links[index:], func(later link) bool { return later.guid != file.guid })
 }
 
 // lacksMovedReference reports whether the revision of head has moved another asset to a path that base lacks, and whose
@@ -253,7 +284,7 @@ func (c harmlessChecker) expectMerge(branch string) expectation {
 	var undos []textUndo
 	for _, path := range ours.listChangedPaths(theirs).listSorted() {
 		switch base := c.observer.readCommit(bases[0]); {
-		case c.isUnmergeable(path) || strings.HasSuffix(path, sidecarSuffix):
+		case c.isUnmergeable(path):
 		case len(bases) == 1 && base.files[path].digest == ours[path].digest:
 			undos = append(undos, c.listUndos(path, base, c.getTip().id, theirs[path])...)
 		case len(bases) == 1 && base.files[path].digest == theirs[path].digest:

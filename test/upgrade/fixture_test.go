@@ -25,7 +25,7 @@ type release struct {
 	retractsWholeMoves bool
 	// carriedPaths are the files of the pending private carry in the archived clone.
 	carriedPaths []string
-	// sidecarLocks are the paths of the locks on assets with sidecars, apart from carriedPaths.
+	// sidecarLocks are the paths of the locks on assets with sidecars, apart from carriedPaths, after the migration.
 	sidecarLocks []string
 }
 
@@ -35,7 +35,7 @@ var releases = []release{
 	{commit: "697aad8", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
 	{
 		commit: "eb6fd39c", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap", "Unity/Carried.umap"},
-		sidecarLocks: []string{"Unity/Held.umap", "Unity/Locked/Alone.umap.meta", "Unity/Locked/Split.umap", "Unity/Locked/Split.umap.meta"},
+		sidecarLocks: []string{"Unity/Held.umap", "Unity/Locked/Alone.umap", "Unity/Locked/Split.umap"},
 	},
 }
 
@@ -126,6 +126,10 @@ func (f *fixture) requireAnswers(fileName string, changedSuffixes ...string) {
 		delete(answers, "/api/v1/repos/game"+suffix)
 	}
 	require.NotEmpty(f.t, answers)
+	if len(f.release.sidecarLocks) > 0 {
+		f.waitForSidecarMigration()
+		migrateSidecarAnswers(answers)
+	}
 	for _, replica := range f.cluster.Replicas {
 		for path, expected := range answers {
 			requireSuperset(f.t, replica.Name+path, expected, f.readAnswer(replica.URL+path))

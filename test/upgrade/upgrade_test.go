@@ -88,6 +88,7 @@ func testReplicas(t *testing.T, f *fixture) {
 	f.continueWork(flushedWork)
 	f.continueWork(loggedWork)
 	f.continueInScopes()
+	f.continueSidecars()
 
 	// The mixture of old and new records survives a crash, and reaches an empty disk.
 	require.NoError(t, f.cluster.GetReplica("b").Wipe())
@@ -110,6 +111,7 @@ func testBackup(t *testing.T, f *fixture) {
 
 	f.continueWork(flushedWork)
 	f.continueInScopes()
+	f.continueSidecars()
 	f.shell.Run("causald", "backup", "backup", "--dev", "cluster")
 }
 
@@ -119,6 +121,7 @@ func TestCloneOfEachReleaseKeepsItsViewLocksCarryAndQueuedRelease(t *testing.T) 
 
 func testClone(t *testing.T, f *fixture) {
 	f.waitForProvisionalPush()
+	f.waitForSidecarMigration()
 	alice := f.openClone()
 	requireLockedPaths := func(expected ...string) {
 		var paths []string
@@ -157,5 +160,5 @@ func testClone(t *testing.T, f *fixture) {
 	alice.RunGit("lfs", "lock", "Harbor.umap")
 	alice.WriteFile("Harbor.umap", "Harbor.umap v3\n")
 	alice.RunGit("causal", "submit", "-m", "Edit the harbor again")
-	alice.RunExpectingFailure("CONFLICT", "git", "revert", "--no-edit", "HEAD~")
+	alice.RunExpectingFailure("CONFLICT", "git", "revert", "--no-edit", alice.RunGit("rev-list", "--no-merges", "--skip=1", "-1", "HEAD", "--", "Harbor.umap"))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
 )
 
 // replayBranch submits commits on a new branch, checks the moves that the server reports for it, and lands it.
@@ -43,11 +44,17 @@ func (r *replayer) replayBranch(ctx context.Context, branch, method string, comm
 	return r.landBranch(ctx, branch, method, lockedPaths)
 }
 
-// listExistingAssets returns the files that a user knows to lock before making changes.
-func (r *replayer) listExistingAssets(changes tree) []string {
-	return slices.DeleteFunc(changes.listPaths(), func(path string) bool {
-		return r.expected[path] == nil || !r.source.isLockable(path)
-	})
+// listExistingAssets returns the files that a user knows to lock before making changes. A sidecar needs the lock of its asset.
+func (r *replayer) listExistingAssets(changes tree) (assets []string) {
+	for _, path := range changes.listPaths() {
+		if asset := filekey.GetGroupPath(path); r.expected[path] != nil && r.source.isLockable(asset) {
+			assets = append(assets, asset)
+		} else if r.expected[path] != nil && r.source.isLockable(path) {
+			assets = append(assets, path)
+		}
+	}
+	slices.Sort(assets)
+	return slices.Compact(assets)
 }
 
 func (r *replayer) submitChanges(ctx context.Context, message string, lockedPaths []string, changes tree) error {

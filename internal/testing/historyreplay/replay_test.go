@@ -60,7 +60,7 @@ func TestHistoryWithMovesLandsByEachMethod(t *testing.T) {
 			"Content/Box.uasset":   string(evidencetest.BuildRedirector("/Game/Crate", nil)),
 			"Content/Crate.uasset": buildAsset("crate"),
 		},
-		map[string]string{"-tree é.png": "", "Art/Oak.png": pointer},
+		map[string]string{"-tree é.png": "", "Art/Oak.png": pointer, "Door.prefab.meta": "guid: 01\nscale: 2"},
 		map[string]string{"Door.prefab": "", "Door.prefab.meta": "", "Gate.prefab": "gate", "Gate.prefab.meta": "guid: 01"},
 	)
 	programDirectory := filepath.Dir(testcluster.BuildProgram(t, "git-causal"))
