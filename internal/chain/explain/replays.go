@@ -54,3 +54,9 @@ func RefuseCopyWithOriginal(originalRevision, copyRevision string, repair CopyRe
 		"Repeat your other commits without it, then push again:  %s",
 		originalRevision, copyRevision, strings.Join(commands, " && "))
 }
+
+// DescribeKeptTrackingRefs tells that a fetch from the replica at gitURL has not moved the remote-tracking refs of branches.
+func DescribeKeptTrackingRefs(branches []string, gitURL string) string {
+	return fmt.Sprintf("The replica's tip is stale, and lacks commits that this clone already has, so these branches were not fetched: %s\n"+
+		"To merge that tip all the same:  git pull --no-rebase %s", FormatList(branches), QuotePaths(gitURL, branches[0]))
+}

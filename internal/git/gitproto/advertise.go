@@ -34,6 +34,8 @@ type Listing struct {
 	// Head is the ref that HEAD points to. Its ID is zero while it is unborn.
 	Head Ref
 	Refs reflist.List
+	// StaleRefs names the refs whose tips may lack acknowledged pushes, or is api.StaleMarkAllRefs alone.
+	StaleRefs []string
 }
 
 // AppendCapabilities appends the version 2 advertisement of upload-pack.

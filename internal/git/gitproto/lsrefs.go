@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"causal.example/causal/api"
 )
 
 // ListRefsRequest holds the arguments of the version 2 command ls-refs.
@@ -15,11 +17,14 @@ type ListRefsRequest struct {
 	includesSymrefs bool
 	includesPeeled  bool
 	includesUnborn  bool
+	// includesStaleMarks is set by api.StaleMarkPrefix, which a server without it takes for an ordinary prefix.
+	includesStaleMarks bool
 }
 
 func (l *ListRefsRequest) addArgument(line []byte) error {
 	if prefix, ok := bytes.CutPrefix(line, []byte("ref-prefix ")); ok {
 		l.Prefixes = append(l.Prefixes, string(prefix))
+		l.includesStaleMarks = l.includesStaleMarks || string(prefix) == api.StaleMarkPrefix
 		return nil
 	}
 	switch string(line) {
@@ -74,6 +79,11 @@ func (l *ListRefsRequest) NewReply(listing Listing) RefReply {
 	if l.includesPeeled {
 		reply.Format = formatPeeledAttribute
 	}
+	if l.includesStaleMarks {
+		for _, refName := range listing.StaleRefs {
+			reply.Preamble = AppendPacket(reply.Preamble, api.StaleMark, refName, "\n")
+		}
+	}
 	target := ""
 	if l.includesSymrefs {
 		target = " symref-target:" + listing.Head.Name
@@ -81,9 +91,9 @@ func (l *ListRefsRequest) NewReply(listing Listing) RefReply {
 	switch {
 	case !l.MatchesName("HEAD"):
 	case !listing.Head.ID.IsZero():
-		reply.Preamble = appendRefLine(nil, listing.Head.ID, "HEAD", target)
+		reply.Preamble = appendRefLine(reply.Preamble, listing.Head.ID, "HEAD", target)
 	case l.includesUnborn && l.includesSymrefs:
-		reply.Preamble = AppendPacket(nil, "unborn HEAD", target, "\n")
+		reply.Preamble = AppendPacket(reply.Preamble, "unborn HEAD", target, "\n")
 	}
 	return reply
 }

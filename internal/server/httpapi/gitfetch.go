@@ -131,6 +131,11 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 	if !h.config.Node.GetStatus().HasQuorum {
 		call.markStale(true)
 		messages = append(messages, staleFetchMessage)
+	} else if warning, err := h.config.Repo.DescribeStaleTips(call.ctx, call.repository); err != nil {
+		return err
+	} else if warning != "" {
+		call.markStale(true)
+		messages = append(messages, warning)
 	}
 	output := gitproto.InjectMessages(flushingWriter{call}, messages)
 	selection, err := h.selectObjects(call, fetch)
@@ -286,4 +291,8 @@ func (f flushingWriter) Write(data []byte) (int, error) {
 		return byteCount, err
 	}
 	return byteCount, f.call.flush()
+}
+
+func (h *Handler) confirmAncestry(call *exchange, request api.AncestryList) (api.AncestryList, error) {
+	return h.config.Repo.ConfirmAncestry(call.ctx, call.getRepoRequest(), request)
 }

@@ -68,7 +68,11 @@ func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io
 	if request.HasPack() {
 		push.Pack = pack
 	}
-	return h.config.Repo.Push(call.ctx, call.getRepoRequest(), push)
+	messages, err := h.config.Repo.Push(call.ctx, call.getRepoRequest(), push)
+	if err == nil {
+		h.config.Repo.RecordAcknowledgements(call.repository, push.Commands)
+	}
+	return messages, err
 }
 
 // startKeepalives writes a keepalive packet after each keepaliveInterval in which the

@@ -169,6 +169,12 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 			results[index].Error = &batchError{http.StatusServiceUnavailable, "No replica has the object. In a clone that has it, run: git lfs push --all origin"}
 			continue
 		}
+		if size == objectsync.UnavailableSize {
+			call.markStale(true)
+			results[index].Error = &batchError{http.StatusServiceUnavailable,
+				"This replica lacks the object, and cannot reach a majority of the replicas. Download it again once the replica has reconnected."}
+			continue
+		}
 		if size < 0 {
 			results[index].Error = &batchError{http.StatusNotFound, "The object was never uploaded to this repository."}
 			continue

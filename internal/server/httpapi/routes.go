@@ -83,6 +83,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + repositoryRoot + "/scopes/archive", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.ArchiveScope)},
 		{"POST " + repositoryRoot + "/revisions/missing", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.listMissingRevisions)},
 		{"GET " + repositoryRoot + "/epochs", accessRead, gates.batch, serveQuery(h.listEpochs)},
+		{"POST " + repositoryRoot + "/revisions/ancestry", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.confirmAncestry)},
 		{"GET " + repositoryRoot + "/diverged", accessRead, gates.batch, serveQuery(h.listDiverged)},
 		{"GET " + repositoryRoot + "/audit", accessRead, gates.batch, serveQuery(h.listAudit)},
 

@@ -11,11 +11,16 @@ import (
 	"causal.example/causal/internal/storage/blobstore"
 )
 
-// LostSize is the size that StatLFS returns for a referenced object that no member has.
-const LostSize = -2
+// Sizes that StatLFS returns for an object that it cannot offer.
+const (
+	// LostSize is that of a referenced object that no member has.
+	LostSize = -2
+	// UnavailableSize is that of an object that a replica without a majority cannot reach, and that the majority may have.
+	UnavailableSize = -3
+)
 
 // StatLFS answers a download batch from the records, then from the stores. A
-// size is -1 if the object has no record and no reachable replica has it, or LostSize.
+// size is -1 if the object has no record and no replica has it, or LostSize or UnavailableSize.
 func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
 	objects := make([]blobstore.Object, len(ids))
 	for index, id := range ids {
@@ -24,11 +29,17 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 	if objects, err = s.readLFSRecords(repository, objects); err != nil {
 		return nil, err
 	}
+	if !s.getStatus().HasQuorum {
+		return s.statReachableLFS(ctx, repository, objects), nil
+	}
 	unrecorded := selectByIndex(objects, func(index int) bool { return objects[index].Size == unknownSize })
 	var copies [][]lfsCopy
 	for batch := range slices.Chunk(unrecorded, lfsBatchSize) {
 		located, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
-		if err != nil && s.getStatus().HasQuorum {
+		if err != nil && !s.getStatus().HasQuorum {
+			return s.statReachableLFS(ctx, repository, objects), nil
+		}
+		if err != nil {
 			return nil, err
 		}
 		copies = append(copies, located.copies...)
@@ -49,6 +60,31 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 		}
 	}
 	return sizes, nil
+}
+
+// statReachableLFS is StatLFS for a replica without a majority. A record does not count,
+// because git-lfs repeats a download that fails for over a minute, and an error in the batch is final.
+func (s *Service) statReachableLFS(ctx context.Context, repository string, objects []blobstore.Object) (sizes []int64) {
+	for batch := range slices.Chunk(objects, lfsBatchSize) {
+		// locateLFS would give up on a slow local store, as on the unreachable peers.
+		if local, err := s.statLocalLFS(ctx, repository, batch); err == nil && !slices.Contains(local, unknownSize) {
+			sizes = append(sizes, local...)
+			continue
+		}
+		// The error only says that too few voters have answered.
+		located, _ := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
+		for index, copies := range located.copies {
+			switch object := batch[index]; {
+			case hasAnyCopy(copies):
+				sizes = append(sizes, copies[0].size)
+			case object.Size != unknownSize && s.restoreLocalCopy(ctx, repository, object.ID) == nil:
+				sizes = append(sizes, object.Size)
+			default:
+				sizes = append(sizes, UnavailableSize)
+			}
+		}
+	}
+	return sizes
 }
 
 // findLostLFS returns those of recorded that every member reports as absent, since "git lfs prune" takes a

@@ -29,6 +29,8 @@ type RefList struct {
 	reflist.List
 	// IsStale reports that a requested ref is older than in the state, although its objects may exist.
 	IsStale bool
+	// OutdatedRefs names the refs that are older than in the state. Only a stale list and that of ListLocalRefs have it.
+	OutdatedRefs []string
 	// tagVersion is equal in two lists of one refTracker only if their annotated tags are.
 	tagVersion uint64
 }
@@ -55,6 +57,8 @@ type refTracker struct {
 	// absent and finishedNumber describe the last refresh that succeeded.
 	absent         []reflist.Ref
 	finishedNumber uint64
+
+	served servedTips
 
 	mirrorMutex  sync.Mutex
 	mirroredList *RefList
@@ -112,7 +116,7 @@ func (s *Service) ListSelectedRefs(
 			return list, err
 		}
 		if hasFailed || !s.getStatus().HasQuorum {
-			return &RefList{List: list.List, IsStale: true}, nil
+			return &RefList{List: list.List, IsStale: true, OutdatedRefs: listRefNames(absent)}, nil
 		}
 		switch err := s.ensureObjects(ctx, name, needed, true); {
 		case err == nil:
@@ -155,8 +159,19 @@ func (s *Service) ListLocalRefs(ctx context.Context, name string) (*RefList, err
 	if err != nil {
 		return nil, err
 	}
-	list, _, err := s.refreshRefs(ctx, repository)
-	return list, err
+	list, absent, err := s.refreshRefs(ctx, repository)
+	if err != nil || len(absent) == 0 {
+		return list, err
+	}
+	return &RefList{List: list.List, OutdatedRefs: listRefNames(absent)}, nil
+}
+
+func listRefNames(refs []reflist.Ref) []string {
+	names := make([]string, len(refs))
+	for index, ref := range refs {
+		names[index] = ref.Name
+	}
+	return names
 }
 
 // refreshRefs returns the servable refs, and the refs in the state that it had
@@ -168,11 +183,14 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 	tracker.refreshMutex.Lock()
 	defer tracker.refreshMutex.Unlock()
 	if tracker.finishedNumber <= earlierCount {
-		number := tracker.startCount.Add(1)
+		number, status := tracker.startCount.Add(1), s.getStatus()
 		if absent, err = s.refreshRefsLocked(repository); err != nil {
 			return nil, nil, err
 		}
 		tracker.absent, tracker.finishedNumber = absent, number
+		if status.HasQuorum && status.IsCaughtUp {
+			tracker.served.startTracking()
+		}
 	}
 	return tracker.list, tracker.absent, nil
 }
@@ -218,6 +236,7 @@ func (s *Service) refreshRefsLocked(repository *gitRepository) (absent []reflist
 		if next.ID == previous.ID && !isAll {
 			continue
 		}
+		tracker.served.recordChange(next.Name, previous.ID, next.ID)
 		if changes = append(changes, next); !next.Peeled.IsZero() || !previous.Peeled.IsZero() {
 			updated.tagVersion++
 		}

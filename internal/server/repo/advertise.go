@@ -39,11 +39,11 @@ func (s *Service) AdvertiseRefs(
 	entries := s.listServableEntries(request.Repository)
 	provisional, isReplayBlocked := collectTips(entries), s.isReplayBlocked(entries)
 	advertisement := &Advertisement{IsStale: len(provisional) > 0}
+	isListed := func(refName string) bool {
+		return (isSelected == nil || isSelected(refName) || refName == defaultBranchRef && isSelected("HEAD")) && !isPrivateRef(refName)
+	}
 	listRefs := func() (*objectsync.RefList, error) {
-		return s.objects.ListSelectedRefs(ctx, request.Repository, func(refName string) bool {
-			isListed := isSelected == nil || isSelected(refName) || refName == defaultBranchRef && isSelected("HEAD")
-			return isListed && !isPrivateRef(refName)
-		})
+		return s.objects.ListSelectedRefs(ctx, request.Repository, isListed)
 	}
 	// The reply must have every edit before the contact, so it is listed afterwards. This tells whether it will.
 	isContact := service == gitproto.UploadPack && (!advertisement.IsStale || isReplayBlocked)
@@ -61,7 +61,8 @@ func (s *Service) AdvertiseRefs(
 		}
 		return nil
 	})
-	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
+	isCutOff := api.GetCode(err) == api.CodeNoQuorum || api.GetCode(err) == api.CodeOutcomeUnknown
+	if isCutOff {
 		advertisement.IsStale, isContact = true, false
 		err = s.authorize(ctx, request, required)
 	}
@@ -87,7 +88,18 @@ func (s *Service) AdvertiseRefs(
 			return nil, convertError(err)
 		}
 	}
-	advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
+	served := committed.List
+	advertisement.StaleRefs = listStaleRefs(provisional, committed.OutdatedRefs)
+	if isCutOff {
+		advertisement.StaleRefs = []string{api.StaleMarkAllRefs}
+		served, err = s.objects.SelectCompleteTips(ctx, request.Repository, served, isListed)
+	} else if service == gitproto.UploadPack {
+		err = s.objects.RecordListing(request.Repository, isListed)
+	}
+	if err != nil {
+		return nil, convertError(err)
+	}
+	advertisement.Refs, err = s.addProvisionalTips(request.Repository, served, provisional)
 	advertisement.Refs = advertisement.Refs.RemovePrefix(privateRefPrefix)
 	head, _ := advertisement.Refs.Get(defaultBranchRef)
 	advertisement.Head = gitproto.Ref{Name: defaultBranchRef, ID: head.ID}

@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"cmp"
 	"iter"
 
 	"causal.example/causal/internal/git/gitproto"
@@ -49,14 +48,18 @@ func (h *history) findServableTip(refName string) (oid.ID, error) {
 	return servable.ID, nil
 }
 
-// findOfficeTips returns a branch's servable tip, and the tip that a fetch in this office
-// gets: provisionalTip, unless that is oid.Zero or already committed.
+// findOfficeTips returns a branch's servable tip, and the tip that a fetch gets while the replica has no
+// majority: provisionalTip, unless that is oid.Zero or already in the newest tip with complete LFS objects.
 func (h *history) findOfficeTips(refName string, provisionalTip oid.ID) (committedTip, visibleTip oid.ID, err error) {
-	if committedTip, err = h.findServableTip(refName); err != nil || committedTip.IsZero() || provisionalTip.IsZero() {
-		return committedTip, cmp.Or(committedTip, provisionalTip), err
+	if committedTip, err = h.findServableTip(refName); err != nil || committedTip.IsZero() {
+		return committedTip, provisionalTip, err
 	}
-	if isCommitted, err := h.IsAncestor(provisionalTip, committedTip); isCommitted || err != nil {
-		return committedTip, committedTip, err
+	completeTip, err := h.localObjects.ServeCompleteTip(h.ctx, h.request.Repository, refName, committedTip)
+	if err != nil || provisionalTip.IsZero() {
+		return committedTip, completeTip, err
+	}
+	if isCommitted, err := h.IsAncestor(provisionalTip, completeTip); isCommitted || err != nil {
+		return committedTip, completeTip, err
 	}
 	return committedTip, provisionalTip, nil
 }

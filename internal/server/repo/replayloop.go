@@ -151,6 +151,11 @@ func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 			return err
 		}
 	}
+	for _, entry := range replayed {
+		for _, update := range entry.Updates {
+			s.objects.RecordAcknowledgement(entry.Repository, string(update.Ref), update.NewTip)
+		}
+	}
 	// Only the removal excludes provisional pushes: one that arrives after a second partition must not
 	// wait for the replay. It may find an entry both committed and journaled, as after an unknown outcome.
 	s.journalMutex.Lock()

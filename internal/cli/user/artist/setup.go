@@ -196,6 +196,9 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
+	if workingCopy.Config.Get(workcopy.PlaceholderKey) == "" {
+		values[workcopy.PlaceholderKey] = []string{"true"}
+	}
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}
 	}

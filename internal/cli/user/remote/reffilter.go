@@ -24,23 +24,41 @@ const (
 	prefixArgument = "ref-prefix "
 )
 
-// refFilter lies between Git and its HTTP helper, and implements FollowedRefspec for protocol version 2.
+// refFilter lies between Git and its HTTP helper, and edits the first listing of refs in protocol version 2.
+// It implements FollowedRefspec, and protects the remote-tracking refs from stale tips.
 type refFilter struct {
 	// listFollowed returns the names of the followed branches.
 	listFollowed func() ([]string, error)
-	output       io.Writer
-	// isListed has the full names of the branches to pass on. It is set from a rewritten request until the end of its reply.
-	isListed atomic.Pointer[map[string]bool]
-	// incomplete is the end of the reply so far, which is part of a packet.
+	// protectTrackingRefs edits a listing that has stale marks.
+	protectTrackingRefs func(listing *refListing, isRequested func(refName string) bool)
+	output              io.Writer
+	// request is set from a rewritten request until the end of its reply.
+	request atomic.Pointer[listingRequest]
+	// listing is the reply so far, and incomplete its end, which is part of a packet.
+	listing    refListing
 	incomplete []byte
 }
 
-// filterRefs returns the streams to use instead of commands and output.
-func filterRefs(commands io.Reader, output io.Writer, listFollowed func() ([]string, error)) (io.Reader, io.Writer) {
-	filter := &refFilter{listFollowed: listFollowed, output: output}
+// listingRequest describes the refs that Git gets.
+type listingRequest struct {
+	prefixes []string
+	// isFollowed has the full names of the only branches to pass on, or is nil to pass on all.
+	isFollowed map[string]bool
+}
+
+// isRequested omits the branches whose names only start with that of a followed one.
+func (r *listingRequest) isRequested(refName string) bool {
+	if r.isFollowed != nil {
+		return r.isFollowed[refName]
+	}
+	return slices.ContainsFunc(r.prefixes, func(prefix string) bool { return strings.HasPrefix(refName, prefix) })
+}
+
+// filterCommands returns the stream to use instead of commands.
+func (f *refFilter) filterCommands(commands io.Reader) io.Reader {
 	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(filter.copyCommands(commands, writer)) }()
-	return reader, filter
+	go func() { writer.CloseWithError(f.copyCommands(commands, writer)) }()
+	return reader
 }
 
 // copyCommands copies Git's commands from source to destination, and rewrites the first request.
@@ -69,66 +87,80 @@ func (f *refFilter) copyCommands(source io.Reader, destination io.Writer) error 
 	return err
 }
 
-// rewriteRequest reads one request. If it has the prefix of FollowedRefspec, the followed branches replace all branches.
+// rewriteRequest reads one request. A listing with prefixes also asks for stale marks, and if
+// it has the prefix of FollowedRefspec, the followed branches replace all branches.
 func (f *refFilter) rewriteRequest(input io.Reader) ([]byte, error) {
 	var original bytes.Buffer
+	var request listingRequest
 	packets := gitproto.NewReader(io.TeeReader(input, &original))
 	for kind := gitproto.KindData; kind != gitproto.KindFlush; {
+		var line []byte
 		var err error
-		if kind, _, err = packets.ReadPacket(); err != nil {
+		if kind, line, err = packets.ReadLine(); err != nil {
 			return nil, err
 		}
+		if prefix, isPrefix := bytes.CutPrefix(line, []byte(prefixArgument)); isPrefix {
+			request.prefixes = append(request.prefixes, string(prefix))
+		}
 	}
-	before, after, hasAllBranches := bytes.Cut(original.Bytes(), encodePrefix(api.BranchRefPrefix))
-	if !hasAllBranches || !bytes.Contains(original.Bytes(), encodePrefix(followedPrefix)) {
+	if len(request.prefixes) == 0 {
 		return original.Bytes(), nil
 	}
-	branches, err := f.listFollowed()
-	if err != nil {
-		return nil, err
+	rewritten := bytes.TrimSuffix(original.Bytes(), []byte(gitproto.FlushPacket))
+	if slices.Contains(request.prefixes, api.BranchRefPrefix) && slices.Contains(request.prefixes, followedPrefix) {
+		branches, err := f.listFollowed()
+		if err != nil {
+			return nil, err
+		}
+		rewritten, request.isFollowed = bytes.Replace(rewritten, encodePrefix(api.BranchRefPrefix), nil, 1), map[string]bool{}
+		for _, branch := range branches {
+			rewritten = append(rewritten, encodePrefix(api.BranchRefPrefix+branch)...)
+			request.isFollowed[api.BranchRefPrefix+branch] = true
+		}
 	}
-	request, isListed := slices.Clone(before), map[string]bool{}
-	for _, branch := range branches {
-		request = append(request, encodePrefix(api.BranchRefPrefix+branch)...)
-		isListed[api.BranchRefPrefix+branch] = true
-	}
-	f.isListed.Store(&isListed)
-	return append(request, after...), nil
+	f.request.Store(&request)
+	return append(append(rewritten, encodePrefix(api.StaleMarkPrefix)...), gitproto.FlushPacket...), nil
 }
 
 func encodePrefix(prefix string) []byte {
 	return gitproto.AppendPacket(nil, prefixArgument, prefix, "\n")
 }
 
-// Write passes on the helper's output. It omits the branches whose names only start with that of a followed one.
+// Write passes on the helper's output. It holds back the reply to a rewritten request until that is complete.
 func (f *refFilter) Write(data []byte) (int, error) {
-	isListed := f.isListed.Load()
-	if isListed == nil {
+	request := f.request.Load()
+	if request == nil {
 		return f.output.Write(data)
 	}
-	var kept []byte
 	f.incomplete = append(f.incomplete, data...)
-	for {
-		source := bytes.NewReader(f.incomplete)
-		kind, line, err := gitproto.NewReader(source).ReadLine()
+	source := bytes.NewReader(f.incomplete)
+	for packets := gitproto.NewReader(source); ; {
+		kind, line, err := packets.ReadLine()
 		if err != nil {
-			break
+			return len(data), nil //nolint:nilerr // The next write completes the packet.
 		}
-		packetLength := len(f.incomplete) - source.Len()
-		if kind != gitproto.KindData {
-			kept, f.incomplete = append(kept, f.incomplete...), nil
-			f.isListed.Store(nil)
-			break
+		// Git prints an error packet, after which no flush packet comes.
+		if kind != gitproto.KindData || bytes.HasPrefix(line, []byte("ERR ")) {
+			f.request.Store(nil)
+			_, err := f.output.Write(append(f.encodeListing(request), f.incomplete...))
+			return len(data), err
 		}
-		// A ref's line is its id, its name and any attributes.
-		fields := strings.SplitN(string(line), " ", 3)
-		if len(fields) < 2 || !strings.HasPrefix(fields[1], api.BranchRefPrefix) || (*isListed)[fields[1]] {
-			kept = append(kept, f.incomplete[:packetLength]...)
-		}
-		f.incomplete = f.incomplete[packetLength:]
+		f.listing.addLine(string(line))
+		f.incomplete = f.incomplete[len(f.incomplete)-source.Len():]
 	}
-	_, err := f.output.Write(kept)
-	return len(data), err
+}
+
+func (f *refFilter) encodeListing(request *listingRequest) (encoded []byte) {
+	if len(f.listing.isStale) > 0 {
+		f.protectTrackingRefs(&f.listing, request.isRequested)
+	}
+	for _, line := range f.listing.lines {
+		_, refName := parseRefLine(line)
+		if request.isFollowed == nil || !strings.HasPrefix(refName, api.BranchRefPrefix) || request.isFollowed[refName] {
+			encoded = gitproto.AppendPacket(encoded, line, "\n")
+		}
+	}
+	return encoded
 }
 
 // IsFollowingSome reports whether the remote named remoteName has FollowedRefspec.

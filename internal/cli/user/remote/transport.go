@@ -50,11 +50,15 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	command.Stdout = io.MultiWriter(&lineWriter{consume: push.readReply}, os.Stdout, &listing)
 	command.Stderr = io.MultiWriter(&lineWriter{consume: push.readMessage}, os.Stderr)
 	commands, getRefusal := checkPushes(os.Stdin, checkPush)
-	if IsFollowingSome(r.config, remoteName) {
-		commands, command.Stdout = filterRefs(commands, command.Stdout, func() ([]string, error) {
-			return r.listFollowedBranches(ctx, remoteName)
-		})
+	guard := staleListingGuard{remote: r, remoteName: remoteName, replicaURL: replicaURL, warnings: os.Stderr}
+	filter := &refFilter{
+		output: command.Stdout, listing: refListing{isStale: map[string]bool{}},
+		listFollowed: func() ([]string, error) { return r.listFollowedBranches(ctx, remoteName) },
+		protectTrackingRefs: func(listing *refListing, isRequested func(string) bool) {
+			guard.protectTrackingRefs(ctx, listing, isRequested)
+		},
 	}
+	commands, command.Stdout = filter.filterCommands(commands), filter
 	// With Cmd.Stdin, Wait would wait for Git to close its end, while Git waits for the helper to exit.
 	input, err := command.StdinPipe()
 	if err != nil {

@@ -24,7 +24,25 @@ func (c *Copy) Fetch(ctx context.Context, branches []string, revisions []oid.ID)
 	if len(branches) == 0 && len(revisions) > 0 && c.fetchCommitsDirectly(ctx, revisions) {
 		return nil
 	}
-	return c.runFetch(ctx, c.withProgress(), branches, revisions)
+	err := c.runFetch(ctx, c.withProgress(), c.formatRefspecs("", branches), revisions)
+	// Git exits with 1 if it has rejected an update. Only a current tip may remove commits from a remote-tracking ref.
+	if len(branches) == 0 || !gitcli.HasExitCode(err, 1) {
+		return err
+	}
+	if c.IsReplicaStale != nil {
+		if isStale, err := c.IsReplicaStale(ctx); isStale || err != nil {
+			return err
+		}
+	}
+	return c.runFetch(ctx, c.withProgress(), c.formatRefspecs("+", branches), revisions)
+}
+
+// formatRefspecs returns the refspecs that update the remote-tracking refs of branches. prefix is "+" to force them.
+func (c *Copy) formatRefspecs(prefix string, branches []string) (refspecs []string) {
+	for _, branch := range branches {
+		refspecs = append(refspecs, prefix+"refs/heads/"+branch+":"+c.GetTrackingRef(branch))
+	}
+	return refspecs
 }
 
 // FetchTip makes the remote-tracking ref of branch contain tip, which the server has just given as that branch's.
@@ -46,10 +64,10 @@ func (c *Copy) FetchTip(ctx context.Context, branch string, tip oid.ID) (trackin
 	return c.ResolveCommit(ctx, trackingRef)
 }
 
-func (c *Copy) runFetch(ctx context.Context, git gitcli.Runner, branches []string, revisions []oid.ID) error {
+func (c *Copy) runFetch(ctx context.Context, git gitcli.Runner, branchRefspecs []string, revisions []oid.ID) error {
 	var refspecs strings.Builder
-	for _, branch := range branches {
-		refspecs.WriteString("+refs/heads/" + branch + ":" + c.GetTrackingRef(branch) + "\n")
+	for _, refspec := range branchRefspecs {
+		refspecs.WriteString(refspec + "\n")
 	}
 	for _, revision := range revisions {
 		refspecs.WriteString(revision.String() + "\n")
