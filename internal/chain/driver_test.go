@@ -173,6 +173,7 @@ func (d *memoryDriver) describeMove(file chain.FileID, link chain.Link) string {
 
 func (d *memoryDriver) buildPush(user string, refs, options []string) chain.Push {
 	push := chain.Push{Pusher: user, IsAdmin: user == "admin", Overwrite: slices.Contains(options, "overwrite")}
+	push.Land = slices.Contains(options, "land")
 	for _, option := range options {
 		if scope, isScope := strings.CutPrefix(option, "scope="); isScope {
 			push.Scope = scope

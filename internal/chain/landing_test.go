@@ -38,7 +38,7 @@ func TestEveryLandingIsVisibleToAConcurrentRetract(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, test.canLandUnchanged, canLandUnchanged)
 
-			after := runScript(t, strings.ReplaceAll(script+test.push+"; push bob main", ";", "\n"))
+			after := runScript(t, strings.ReplaceAll(script+test.push+"; push bob --land main", ";", "\n"))
 			require.Equal(t, test.landsEdits, slices.Contains(after.lastPlan.TrunkChanges, updates[0].File))
 			position, err := after.rules.GetPosition(updates[0].File, after.localTips["main"])
 			require.NoError(t, err)

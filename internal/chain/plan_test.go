@@ -133,11 +133,11 @@ func TestTwoBranchesTakeOneReleaseFixAfterALongHistory(t *testing.T) {
 				push alice A
 				unlock alice A f
 				merge main R
-				push bob main
+				push bob --land main
 				edit bob R f r2
 				lock bob main f
 				merge main R
-				push bob main
+				push bob --land main
 				chain main f r1 r2`)
 		})
 	}

@@ -31,7 +31,7 @@ func TestSecondMergeOfARetractedFixIsAcceptedAfterALongHistory(t *testing.T) {
 			push alice A
 			unlock alice A f
 			merge main H`)
-		return driver.Push("bob", []string{"main"}, nil)
+		return driver.Push("bob", []string{"main"}, []string{"land"})
 	}
 	require.Zero(t, pushSecondMerge(10))
 	require.Zero(t, pushSecondMerge(2_100))

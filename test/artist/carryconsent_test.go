@@ -59,7 +59,7 @@ func TestFastForwardToAnotherBranchsLandedCarryIsPublished(t *testing.T) {
 	s.bob.runCausal("lock", "--sync", harbor)
 	s.bob.runCausal("submit", "--land")
 	s.bob.RunGit("switch", "main")
-	s.bob.RunGit("merge", "--ff-only", "lighting")
+	s.bob.runCausal("merge", "lighting")
 
 	s.bob.runCausal("submit")
 

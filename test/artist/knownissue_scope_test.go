@@ -112,24 +112,3 @@ func TestKnownIssueStockMergeKeepsBothDestinationsOfAnAssetWhosePathWasReused(t 
 	s.expectPushed("main", quay, "quay v1")
 	s.expectPushed("main", harbor, "another asset")
 }
-
-func TestKnownIssueOwnDeleteIsTakenForItsCarryInAnotherScope(t *testing.T) {
-	t.Parallel()
-	for name, command := range map[string]string{
-		"deleted branch": "git branch -D main",
-		"same change":    "git checkout main -- " + notes,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, bob := takeDeleteAndLockInRelease(t)
-			bob.Run("sh", "-c", command+" && git rm "+harbor+" && git commit -m Delete")
-
-			output, err := bob.TryRun("git", "push")
-
-			testcluster.FailIfFixed(t, err == nil, output)
-			testcluster.RequireContainsAll(t, output, "that you have not edited: "+harbor, "git causal submit --land")
-			bob.runCausal("submit", "--land")
-			require.Equal(t, bob.GetRevision("HEAD"), s.getTip("release"))
-			bob.expectAbsent(harbor)
-		})
-	}
-}

@@ -27,8 +27,9 @@ func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
 				bob.runCausal("lock", "--sync", harbor)
 				bob.WriteFile(notes, "bob's notes")
 
-				refusal := bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command)
+				refusal := bob.RunExpectingFailure(unchosenAdvice, "sh", "-c", command)
 				bob.Run("sh", "-c", listCures(refusal)[adviceIndex])
+				bob.RunGit("fetch")
 				bob.runCausal("submit")
 
 				studio.expectPushed("main", harbor, expected)
@@ -64,31 +65,12 @@ func TestSquashedCarryOfADeletedBranchIsRefusedAfterAnotherCarry(t *testing.T) {
 	s.bob.edit(docks, "docks v2")
 	s.bob.Run("sh", "-c", "git merge --squash side && git commit -m Notes && git branch -D side")
 
-	s.bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "push")
+	s.bob.RunExpectingFailure(unchosenAdvice, "git", "push")
 	s.bob.runCure(s.bob.expectRefusal(exitLocalEdits, "submit"))
 	s.bob.runCausal("submit")
 
 	s.expectPushed("main", harbor, "harbor v0")
 	s.expectPushed("main", notes, "bob's notes")
-}
-
-func TestPushOfAnotherCommitThanHeadPublishesNoCarry(t *testing.T) {
-	runForEachCommand(t, func(studio *studio, command string) {
-		s := addPropsBranch(studio)
-		s.bob.runCausal("lock", "--sync", harbor)
-		s.bob.CommitFile(notes, "finished notes\n")
-
-		s.bob.runCure(s.bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command))
-
-		s.expectPushed("main", harbor, "harbor v0")
-		s.expectPushed("main", notes, "finished notes\n")
-		s.bob.RunGit("switch", "main")
-		s.bob.edit(harbor, "harbor v2")
-		s.expectPushed("main", harbor, "harbor v2")
-	},
-		"echo later >later.txt && git add later.txt && git commit -m Later && git push origin HEAD~:main",
-		"git switch --detach origin/main && git push origin main",
-		"(git switch -c other origin/main && git causal lock --sync "+docks+" && git causal unlock "+docks+") >/dev/null 2>&1 && git push origin main")
 }
 
 func TestAdviceToPublishACarryDoesTheRefusedPush(t *testing.T) {
@@ -99,7 +81,7 @@ func TestAdviceToPublishACarryDoesTheRefusedPush(t *testing.T) {
 		s.bob.CommitFile(notes, "finished notes\n")
 		expectedTip := s.bob.GetRevision("HEAD")
 
-		s.bob.Run("sh", "-c", listCures(s.bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command))[1])
+		s.bob.Run("sh", "-c", listCures(s.bob.RunExpectingFailure(unchosenAdvice, "sh", "-c", command))[1])
 
 		require.Equal(s.bob.t, expectedTip, s.bob.fetchMain())
 		s.expectPushed("main", harbor, "harbor v1")
@@ -148,67 +130,4 @@ func TestAmendedEditIsRefusedAfterItsCarryWasUndone(t *testing.T) {
 
 		require.Equal(s.t, s.mainTip, s.getTip("main"))
 	}, "git reset --hard HEAD~ && git commit --allow-empty -m Empty", "git checkout HEAD~ -- "+harbor)
-}
-
-func TestStockSquashWithANewMessageIsAttributedByItsOtherFiles(t *testing.T) {
-	runForEachCommand(t, func(studio *studio, squashedBranch string) {
-		s := addPropsBranch(studio)
-		s.alice.CommitFile(readme, "alice's readme")
-		s.alice.RunGit("push", "origin", "props")
-		s.bob.limitToReplica(studio, "a")
-		s.bob.RunGit("switch", "-c", "side")
-		s.bob.runCausal("lock", "--sync", harbor)
-		s.bob.CommitFile(notes, "bob's notes")
-		s.bob.Run("sh", "-c", "git switch main && git fetch origin props && git merge --squash "+squashedBranch+" && git commit -m Squash")
-
-		if squashedBranch == "side" {
-			s.bob.expectRefusal(exitLocalEdits, "submit")
-			return
-		}
-		s.bob.runCausal("submit")
-
-		s.expectPushed("main", harbor, "harbor v1")
-		s.expectPushed("main", readme, "alice's readme")
-	}, "origin/props", "side")
-}
-
-// takeDeleteAndLockInRelease gives bob a carried delete of harbor on main, and then its lock on the trunk of another scope.
-func takeDeleteAndLockInRelease(t *testing.T) (*studio, artist) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.runCausal("scope", "create", "release")
-	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
-	bob := s.joinWithClone("bob", "a")
-	bob.runCausal("lock", "--take", harbor)
-	bob.CommitFile(notes, "bob's notes")
-	bob.RunGit("switch", "release")
-	bob.runCausal("lock", harbor)
-	return s, bob
-}
-
-func TestSquashOfACarriedDeleteIntoAnotherScopeIsRefused(t *testing.T) {
-	s, bob := takeDeleteAndLockInRelease(t)
-	bob.Run("sh", "-c", "git merge --squash main && git commit -m Notes")
-
-	bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "push")
-
-	s.expectPushed("release", harbor, "harbor v0")
-}
-
-func TestSquashOfACarriedDeleteIsRefusedIfItsTextFileIsMergedByLines(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.runCausal("scope", "create", "release")
-	alice.RunGit("switch", "release")
-	alice.CommitFile(notes, seededNotes+"release\n")
-	alice.RunGit("push")
-	alice.Run("sh", "-c", "git switch -c props main && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
-	bob := s.joinWithClone("bob", "a")
-	bob.runCausal("lock", "--take", harbor)
-	bob.CommitFile(notes, "bob\n"+seededNotes)
-	bob.Run("sh", "-c", "git switch release && git causal lock "+harbor+" && git merge --squash main && git commit -m Backport")
-
-	bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "causal", "submit")
-
-	s.expectPushed("release", harbor, "harbor v0")
 }

@@ -59,7 +59,7 @@ func (d *draftSet) addDraft(body api.Draft) error {
 		return api.Refusef(api.CodeInvalid, "Draft %q has no parent with the index %d.", body.ID, body.BaseParent)
 	}
 	draft := chain.Draft{ID: ids[0], BaseParent: body.BaseParent}
-	draft.Parents, draft.CarriedRevisions = ids[1:], parseCarryTrailers(body.Message)
+	draft.Commit = parseCommit(ids[1:], body.Message)
 	for _, change := range body.Changes {
 		path, err := parseDraftPath(change.Path)
 		if err != nil {

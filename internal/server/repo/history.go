@@ -3,6 +3,7 @@ package repo
 import (
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
@@ -52,7 +53,12 @@ func (h *history) ReadCommit(id oid.ID) (chain.Commit, error) {
 	if err != nil {
 		return chain.Commit{}, err
 	}
-	return chain.Commit{Parents: commit.Parents, CarriedRevisions: parseCarryTrailers(commit.Message)}, nil
+	return parseCommit(commit.Parents, commit.Message), nil
+}
+
+// parseCommit ignores an indented api.SyncTrailer, which a squash has quoted from another commit.
+func parseCommit(parents []oid.ID, message string) chain.Commit {
+	return chain.Commit{Parents: parents, CarriedRevisions: parseCarryTrailers(message), IsSync: strings.Contains(message, "\n"+api.SyncTrailer)}
 }
 
 // parseCarryTrailers accepts the trailer on any line, indented or not, because

@@ -17,14 +17,14 @@ var landingMethods = map[string]func(branch string, assets []string) [][]string{
 		return [][]string{
 			{"merge", "--squash", "origin/" + branch},
 			{"commit", "--allow-empty", "--message", "Squash " + branch},
-			{"push", "origin", "main"},
+			{"push", "-o", "land", "origin", "main"},
 		}
 	},
 	"rebase": func(branch string, _ []string) [][]string {
 		return [][]string{
 			{"rebase", "main", "origin/" + branch},
 			{"switch", "--force-create", "main"},
-			{"push", "origin", "main"},
+			{"push", "-o", "land", "origin", "main"},
 		}
 	},
 	"causal-merge": func(branch string, _ []string) [][]string {

@@ -80,6 +80,11 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if job.plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
+	if !job.theirs.IsZero() && name != s.workingCopy.Branch {
+		if err := s.recordChosenMerge(job.theirs); err != nil {
+			return result, err
+		}
+	}
 	previousHead := s.workingCopy.Head
 	err = s.applyMerge(ctx, job, &result)
 	if job.carries != nil && s.workingCopy.Head != previousHead {
@@ -251,6 +256,9 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	}
 	merge.Conflicts = plan.textConflicts
 	subject += " branch " + job.sourceBranch + " into " + s.workingCopy.Branch + "\n"
+	if job.isSquash {
+		subject += "\n" + squashTrailer + job.theirs.String() + "\n"
+	}
 	job.merged, err = s.workingCopy.CommitResolution(ctx, merge, plan.Resolution, subject)
 	return err
 }

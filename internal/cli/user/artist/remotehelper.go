@@ -63,10 +63,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		}
 	}
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
-		if err := refuseUnseenPush(ctx, config, remoteName, refspec); err != nil {
-			return err
-		}
-		return checkStockPush(ctx, config, remoteName, refspec, credentials, reporter)
+		return refuseUnseenPush(ctx, config, remoteName, refspec)
 	})
 	if err == nil && len(result.FetchedTips) > 0 {
 		overrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)

@@ -92,6 +92,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err != nil {
 		return result, err
 	}
+	if err := s.markUnchosenEdits(ctx, &result); err != nil {
+		return result, err
+	}
 	if err := s.markPlaceholders(ctx, result.Files); err != nil {
 		return result, err
 	}

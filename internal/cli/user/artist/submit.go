@@ -33,6 +33,7 @@ type SubmitOptions struct {
 	// OverwriteUnseen lets an edit replace a version that was never on disk.
 	OverwriteUnseen bool
 	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
+	// It chooses the unlanded edits in the user's commits that Paths select, or without Paths all of them.
 	Land bool
 }
 
@@ -267,9 +268,6 @@ func (s *Session) pushSubmission(
 		return oid.Zero, err
 	}
 	_ = s.workingCopy.KeepRespelledDirectories(ctx, s.base, submitted.commit) // After an error, "git causal download" can add them.
-	if err := s.refuseRecommittedCarries(ctx, submitted.local, options); err != nil {
-		return oid.Zero, err
-	}
 	if err := s.refuseUncommittedReplacements(ctx, submitted.local, options); err != nil {
 		return oid.Zero, err
 	}
@@ -285,7 +283,7 @@ func (s *Session) pushSubmission(
 	if !isCutOff && branch.Tip == formatID(s.base) {
 		request.KnownTip = s.base
 	}
-	revision, err := s.landRecordedCommit(ctx, branch, request, options)
+	revision, err := s.landSubmission(ctx, submitted, request, options)
 	if err != nil {
 		return oid.Zero, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 	}

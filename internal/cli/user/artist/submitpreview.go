@@ -8,16 +8,23 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 )
 
-// previewSubmit returns what the server would refuse of the commits that a plain submit publishes.
-func (s *Session) previewSubmit(ctx context.Context, scope string) ([]*api.Refusal, error) {
+// planPlainSubmission returns what a submit without options would publish of the commits of HEAD.
+func (s *Session) planPlainSubmission(ctx context.Context, scope string) (submission, error) {
 	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope}, s.workingCopy.Head)
 	if err != nil {
-		return nil, err
+		return submission{}, err
 	}
 	submitted, err := s.planSubmission(ctx, local, SubmitOptions{})
 	if isObstructed(err) {
-		submitted.commit = local.Tip // Commits depend on a carry, so only "submit --land" publishes them.
-	} else if err != nil {
+		submitted.commit, err = local.Tip, nil // Commits depend on a carry, so only "submit --land" publishes them.
+	}
+	return submitted, err
+}
+
+// previewSubmit returns what the server would refuse of the commits that a plain submit publishes.
+func (s *Session) previewSubmit(ctx context.Context, scope string) ([]*api.Refusal, error) {
+	submitted, err := s.planPlainSubmission(ctx, scope)
+	if err != nil {
 		return nil, err
 	}
 	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, submitted.commit)

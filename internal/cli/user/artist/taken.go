@@ -22,6 +22,8 @@ type TakenFile struct {
 	IsDeleted bool `json:"is_deleted,omitempty"`
 	// IsPublished reports that a submit of all local changes would publish the edit.
 	IsPublished bool `json:"is_published"`
+	// NeedsLand reports an edit for which a submit is refused without SubmitOptions.Land. IsPublished is then false.
+	NeedsLand bool `json:"needs_land,omitempty"`
 	// IsRetracted reports a void edit. RetractedBy is then the user who voided it, if the server has recorded that.
 	IsRetracted bool   `json:"is_retracted,omitempty"`
 	RetractedBy string `json:"retracted_by,omitempty"`
@@ -102,7 +104,7 @@ func (s *Session) listRepublishedFiles(ctx context.Context, reports []FileReport
 
 // DescribeTaken returns a few lines that say whose work a submit would publish, and whose it would not.
 func (r StatusResult) DescribeTaken() []string {
-	published, withheld := sourcePaths{}, sourcePaths{}
+	published, withheld, unchosen := sourcePaths{}, sourcePaths{}, sourcePaths{}
 	byRetractor := map[string]sourcePaths{}
 	for _, file := range r.Taken {
 		group := withheld
@@ -112,12 +114,15 @@ func (r StatusResult) DescribeTaken() []string {
 				byRetractor[file.RetractedBy] = sourcePaths{}
 			}
 			group = byRetractor[file.RetractedBy]
+		case file.NeedsLand:
+			group = unchosen
 		case file.IsPublished:
 			group = published
 		}
 		group.add(file.Author, file.Branch, labelDelete(file.Path, file.IsDeleted))
 	}
 	lines := published.describe("A submit would also publish work from other branches:")
+	lines = append(lines, unchosen.describe("A submit would stop at unlanded work that you have not edited, and publishes it only with --land:")...)
 	for _, user := range slices.Sorted(maps.Keys(byRetractor)) {
 		lines = append(lines, byRetractor[user].describe("A submit would publish work that was "+explain.DescribeRetractor(user)+":")...)
 	}

@@ -40,7 +40,7 @@ const (
 	// linkTrailer names the revision of a link that a commit takes over.
 	linkTrailer = workcopy.CarryTrailer
 	// recordTrailer names the record of a carry commit.
-	recordTrailer = "Causal-Sync: "
+	recordTrailer = api.SyncTrailer
 	// recordIDSize is the number of bytes of a record's hash that name it.
 	recordIDSize = 10
 	// recordRetention is how long a record outlives its creation. A carry without
@@ -145,41 +145,8 @@ func (s Store) findRecordID(id oid.ID, commit *object.Commit) string {
 	return cmp.Or(parseRecordID(commit.Message), s.amendedRecordIDs[id])
 }
 
-func (s Store) getDirectory() string { return getRecordDirectory(s.workingCopy.CommonDirectory) }
-
-func getRecordDirectory(commonDirectory string) string {
-	return filepath.Join(commonDirectory, "causal", "carries")
-}
-
-// HasRecords reports whether the clone of gitDirectory has made a carry. It starts no process.
-func HasRecords(gitDirectory string) bool {
-	_, err := os.Stat(getRecordDirectory(workcopy.FindCommonDirectory(gitDirectory)))
-	return err == nil
-}
-
-// ReadDeletedBranch returns a history, without commits, for each record that was made for
-// localBranch and has a file that isSelected accepts. Only its Files and FindNeeded are valid.
-func (s Store) ReadDeletedBranch(localBranch string, isSelected func(filekey.Key) bool) ([]*History, error) {
-	entries, _ := os.ReadDir(s.getDirectory()) // It is absent before the first carry.
-	var histories []*History
-	for _, entry := range entries {
-		if len(entry.Name()) != hex.EncodedLen(recordIDSize) || strings.HasPrefix(entry.Name(), ".") {
-			continue // It is a temporary file.
-		}
-		files, err := s.readRecord(entry.Name())
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(files, func(file File) bool { return file.LocalBranch == localBranch && isSelected(file.GetKey()) }) {
-			continue
-		}
-		history := &History{Files: map[filekey.Key]File{}, store: s, needs: map[filekey.Key][]filekey.Key{}}
-		for _, file := range files {
-			history.Files[file.GetKey()], history.needs[file.GetKey()] = file, file.Needs
-		}
-		histories = append(histories, history)
-	}
-	return histories, nil
+func (s Store) getDirectory() string {
+	return filepath.Join(s.workingCopy.CommonDirectory, "causal", "carries")
 }
 
 // writeRecord stores files under their hash, and deletes the expired records.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"causal.example/causal/api"
@@ -35,8 +36,25 @@ type Ledger struct {
 	WasOffline bool `json:"was_offline"`
 	// ConfirmedMerge is the last merge commit in which the user chose to discard an edit.
 	ConfirmedMerge string `json:"confirmed_merge,omitempty"`
+	// MergedTips are the sources of the last runs of "git causal merge", oldest first.
+	MergedTips []MergedTip `json:"merged_tips,omitempty"`
 	// AdoptedLFSLocks has the ids in the cache of git-lfs as of the last contact. Held says which of them are live.
 	AdoptedLFSLocks map[string]bool `json:"adopted_lfs_locks,omitempty"`
+}
+
+// MergedTip is a commit that the user chose to merge or squash into the local branch Branch.
+type MergedTip struct {
+	Branch string `json:"branch"`
+	Tip    string `json:"tip"`
+}
+
+// maxMergedTips bounds Ledger.MergedTips. A submit asks about the edits of an older merge.
+const maxMergedTips = 64
+
+// AddMergedTip makes merged the last of MergedTips.
+func (l *Ledger) AddMergedTip(merged MergedTip) {
+	tips := append(slices.DeleteFunc(l.MergedTips, func(other MergedTip) bool { return other == merged }), merged)
+	l.MergedTips = tips[max(0, len(tips)-maxMergedTips):]
 }
 
 // QueuedRelease is a lock that the user has unlocked.
@@ -58,6 +76,7 @@ func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledg
 func (l Ledger) clone() Ledger {
 	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
 	l.Retracting = maps.Clone(l.Retracting)
+	l.MergedTips = slices.Clone(l.MergedTips)
 	l.AdoptedLFSLocks = maps.Clone(l.AdoptedLFSLocks)
 	return l
 }
@@ -68,7 +87,7 @@ func (l Ledger) IsEqual(other Ledger) bool {
 	return l.WasOffline == other.WasOffline &&
 		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion && l.SeenEpoch == other.SeenEpoch &&
 		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
-		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) &&
+		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) && slices.Equal(l.MergedTips, other.MergedTips) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
 }
 

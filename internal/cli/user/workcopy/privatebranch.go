@@ -27,12 +27,6 @@ const privateBranchName = "causal-private-branch.json"
 
 func (c *Copy) getPrivateBranchPath() string { return filepath.Join(c.gitDirectory, privateBranchName) }
 
-// HasPrivateBranch reports whether the worktree of gitDirectory remembers a private branch. It starts no process.
-func HasPrivateBranch(gitDirectory string) bool {
-	_, err := os.Stat(filepath.Join(gitDirectory, privateBranchName))
-	return err == nil
-}
-
 // ReadPrivateBranch returns the zero value if there is none. So it does for an
 // unreadable record, which costs the next sync one more push.
 func (c *Copy) ReadPrivateBranch() PrivateBranch {

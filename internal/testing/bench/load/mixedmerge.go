@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/record"
@@ -116,6 +117,8 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 		artist.branch.pushMutex.Unlock()
 		landed, err := m.submit(m.newSession(metrics, artist), func(base Commit) *submission {
 			next := newSubmission(artist.user, base)
+			// The branch has carries of other artists' unlanded edits, and the landing chooses all of them.
+			next.options = []string{api.PushOptionLand}
 			// A new text edit keeps the landing from being empty when others have carried all of the branch's work.
 			note := repogen.Edit{Path: notePath, Blob: next.pack.AddBlob(m.driver.NewText())}
 			edits := m.listUnlandedEdits(tip, base, ownFiles)

@@ -1,0 +1,36 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// removeUneditedCarries removes the unstaged changes of carried files that still have the carried content, unless selectors
+// name them. Git also reports a new mode or LFS filter as a change, and committing that would publish the carry.
+func (s *Session) removeUneditedCarries(ctx context.Context, changes []workcopy.Change, selectors []workcopy.Selector) ([]workcopy.Change, error) {
+	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+	if err != nil || len(history.Files) == 0 {
+		return changes, err
+	}
+	var paths []string
+	isNamed := s.matchNamedFiles(selectors)
+	for _, change := range changes {
+		key := filekey.FromPath(change.Path)
+		if file := history.Files[key]; file.Path == change.Path && !history.IsEdited[key] && !change.IsStaged && !isNamed(change.Path) {
+			paths = append(paths, change.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return changes, nil
+	}
+	inventory, err := s.workingCopy.ReadInventory(ctx, paths, false)
+	isUnedited := map[string]bool{}
+	for _, file := range inventory.Files {
+		isUnedited[file.Working.Path] = hasSameContent(file.Working, file.Committed)
+	}
+	return slices.DeleteFunc(changes, func(change workcopy.Change) bool { return isUnedited[change.Path] }), err
+}
