@@ -50,6 +50,7 @@ const (
 	// CauseDeletedTrunk means that the pusher may not delete the trunk.
 	CauseDeletedTrunk Cause = "deleted_trunk"
 	// CauseAmbiguousScope means that the fork point, Commit, is in each of ScopeChoices.
+	// With Scope, the first choice is that one, to which a deleted branch has bound the name.
 	// With OtherBranch, Commit is new, and the same push adds it to that branch, in the first of two ScopeChoices.
 	CauseAmbiguousScope Cause = "ambiguous_scope"
 	// CauseInvalidScope means that Scope is not a valid name, as Detail explains.

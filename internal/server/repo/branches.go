@@ -114,11 +114,12 @@ func (s *session) registerBranch(refName string, body api.RegisterBranchRequest)
 	return nil
 }
 
-// deleteRegistration removes the caller's registration of a branch that they create, and adds it to the read set.
-func (s *session) deleteRegistration(refName string) {
-	key := s.keys.Registration(refName, s.request.Caller.Name)
-	if _, exists := key.Get(s.txn); exists {
-		key.Delete(s.txn)
+// deleteUnpushedRecords removes the caller's registration and the former scope of a branch that they create, and adds both to the read set.
+func (s *session) deleteUnpushedRecords(refName string) {
+	for _, key := range []state.Key[state.Branch]{s.keys.Registration(refName, s.request.Caller.Name), s.keys.FormerBranch(refName)} {
+		if _, exists := key.Get(s.txn); exists {
+			key.Delete(s.txn)
+		}
 	}
 }
 

@@ -251,6 +251,9 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 	switch {
 	case branch.NewTip.IsZero():
 		key.Delete(s.txn)
+		if !api.IsPrivateBranch(branch.Branch) {
+			s.keys.FormerBranch(state.BranchPrefix+branch.Branch).Put(s.txn, state.Branch{Scope: branch.Scope})
+		}
 		s.keys.BranchDeletion(state.BranchPrefix+branch.Branch).Put(s.txn, state.Marker{})
 		if branch.IsTrunk {
 			scope.DeletedTip = branch.OldTip
@@ -258,7 +261,7 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 		}
 	case branch.OldTip.IsZero():
 		s.keys.Patterns().Require(s.txn)
-		s.deleteRegistration(state.BranchPrefix + branch.Branch)
+		s.deleteUnpushedRecords(state.BranchPrefix + branch.Branch)
 		fallthrough
 	case branch.IsForced:
 		key.Put(s.txn, state.Branch{Scope: branch.Scope})

@@ -47,6 +47,7 @@ const (
 	tableGuard         byte = 0x30
 	tableStage         byte = 0x31
 	tableAcceptance    byte = 0x32
+	tableFormerBranch  byte = 0x37
 	tableEndedEpoch    byte = 0x3b
 	tableRegistration  byte = 0x3c
 	tableLastReport    byte = 0x3d
@@ -112,6 +113,11 @@ func (r RepositoryKeys) Branch(name string) Key[Branch] {
 // Registration names the record of user's unpushed branch with this ref name. It counts only while no Branch exists.
 func (r RepositoryKeys) Registration(refName, user string) Key[Branch] {
 	return Key[Branch]{joinKey(tableRegistration, string(r), refName, user)}
+}
+
+// FormerBranch names the record that binds the ref name of a deleted branch to its scope. It exists only while no Branch does.
+func (r RepositoryKeys) FormerBranch(refName string) Key[Branch] {
+	return Key[Branch]{joinKey(tableFormerBranch, string(r), refName)}
 }
 
 // RetiredTip names a commit that a forced update or a deletion abandoned.
