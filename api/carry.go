@@ -32,6 +32,9 @@ type CarryReply struct {
 	Files []CarriedFile `json:"files"`
 	// MergeableReferences are the request's references that have no chain. They are not carried.
 	MergeableReferences []CarryReference `json:"mergeable_references,omitempty"`
+	// Conflicts has the paths of each asset or GUID that the carry would duplicate, and of each asset that it would
+	// separate from its sidecar. Such a carry needs the user's choice.
+	Conflicts [][]string `json:"conflicts,omitempty"`
 }
 
 // CarryReason says why a carry includes a file.

@@ -10,8 +10,8 @@
 | 7101011 | `sidecar-separated` | Open, also at `5dbbac8`. `status` takes the sidecar of an unstaged move for the leftover of a switch, and its first advice deletes it | [Journal](bug-status-advises-removing-a-moved-sidecar.md) |
 | 7101045 | `no-progress` | Open, also at `5dbbac8`. `rescue` advises a merge of a branch that was deleted on the server | [Journal](bug-rescue-advises-a-merge-of-a-deleted-branch.md) |
 | 7101077 | `no-advice` | An error in the model, fixed: stock Git stops at a directory rename split without an unmerged path | [Journal](bug-model-rejects-a-directory-rename-split.md) |
-| 7101092 | `copied-unasked` | Open, and `5dbbac8` fails too. `lock --sync` restores the source of a retracted move whose destination was published again | [Journal](bug-sync-of-a-republished-half-of-a-retracted-move.md) |
-| 7101107 | `copied-unasked` | Open, and `5dbbac8` fails too. `lock --sync` takes a squash's redirector and destination, but not its delete of the trunk's destination | [Journal](bug-sync-of-a-squash-that-replaces-two-moves.md) |
+| 7101092 | `copied-unasked` | `lock --sync` restores the source of a retracted move whose destination was published again | [Journal](compound-moves.md) |
+| 7101107 | `copied-unasked` | `lock --sync` takes a squash's redirector and destination, but not its delete of the trunk's destination | [Journal](compound-moves.md) |
 | 7101122 | `sidecar-separated` | Open, also at `5dbbac8`. After a move over another asset is retracted, a carry leaves the moved GUID at both paths | [Journal](bug-carry-keeps-guid-of-a-retracted-move-over-an-asset.md) |
 | 7101142 | `crash` | `git lfs lock` ended by a signal, from an unknown sender. Its 115 steps passed in one replay | |
 

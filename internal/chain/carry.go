@@ -20,6 +20,8 @@ type pendingFile struct {
 	isMoved bool
 	// newPath is set for a would-be carry that is a second move. It is the file that continues this one.
 	newPath string
+	// discardedLink is set by markForeignMoveDiscards. It is a link of another path.
+	discardedLink *Link
 }
 
 func (f *pendingFile) isEdit() bool { return f.carriedIndex == OffChain }

@@ -55,6 +55,8 @@ type CarryPlan struct {
 	Files []CarriedFile
 	// MergeableReferences are the indexes of the references that have no chain, and are not carried.
 	MergeableReferences []int
+	// Conflicts has the paths of each asset that the carry would duplicate, or separate from its sidecar.
+	Conflicts [][]string
 }
 
 // carryPlanner adds the requirements of a carry to a closure, and describes the result.
@@ -105,6 +107,9 @@ func (r Rules) PlanCarry(
 		}
 	}
 	if plan.Files, err = p.listFilesWithGroups(); err != nil {
+		return CarryPlan{}, err
+	}
+	if err := p.takeConflictsWhole(&plan); err != nil {
 		return CarryPlan{}, err
 	}
 	p.numberGroups(plan)

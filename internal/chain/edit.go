@@ -241,8 +241,8 @@ func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violat
 		if isAhead, err := e.isAheadOfBase(chain, parent); err != nil || isAhead {
 			return Violation{}, err
 		}
-		if link, err := e.findUndoneDelete(step, chain, parent); err != nil || link != nil {
-			return Violation{Cause: CauseDiscards, Link: link}, err
+		if file.discardedLink != nil {
+			return Violation{Cause: CauseDiscards, Link: file.discardedLink}, nil
 		}
 		if supersedes, err := e.supersedesHead(step, chain, parent); err != nil || supersedes {
 			return Violation{}, err

@@ -82,10 +82,11 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 	}
 	isChangedTwice := hasFile((*mergedFile).isChangedByOurs) && hasFile((*mergedFile).isChangedByTheirs) &&
 		hasFile((*mergedFile).hasDifferentSides)
-	conflict := MergeConflict{IsStale: hasKey(p.isRefused) && (isChangedTwice || splitsUnpushedEdit(group))}
-	isMovedTwice := isChangedTwice &&
-		(hasFile(p.isRemovedInBothScopes) || hasFile(func(file *mergedFile) bool { return file.divergesFromVoidMove }) ||
-			hasFile(p.isDeleteLostInRebase) && hasFile((*mergedFile).isWrittenByTheirs) || p.keepsTwoDestinations(group))
+	isUnordered := hasKey(p.isRefused) || hasFile((*mergedFile).revivesRetractedSource)
+	conflict := MergeConflict{IsStale: hasKey(p.isRefused) && isChangedTwice || isUnordered && splitsUnpushedEdit(group)}
+	// A cherry-pick of an unpushed move whose source Ours lacks would only create a file, beside the asset or after its delete.
+	isMovedTwice := isChangedTwice && p.query.Kind == KindCherryPick && hasFile((*mergedFile).isRemovedByBoth) &&
+		hasFile((*mergedFile).isWrittenByTheirs) && hasFile((*mergedFile).isEditedByTheirs)
 	if !conflict.IsStale && !isMovedTwice && !hasFile(func(file *mergedFile) bool { return file.isConflict }) {
 		return MergeConflict{}
 	}
@@ -127,6 +128,12 @@ func splitsUnpushedEdit(group []*mergedFile) bool {
 	return isReplaced[0] && keepsEdit[0] || isReplaced[1] && keepsEdit[1]
 }
 
+// revivesRetractedSource reports that the chains put a live file back in place of a retracted delete or redirector
+// in Ours. An unpushed file at the move's destination can be that asset, although the push check takes it for a new one.
+func (f *mergedFile) revivesRetractedSource() bool {
+	return !f.isMergeable && f.ours.position.IsVoid && !f.ordered.at.isAbsent() && !f.ordered.at.hasSameContent(f.ours.at)
+}
+
 func (f *mergedFile) isChangedByOurs() bool {
 	return !f.isMergeable && !f.ours.at.hasSameContent(f.base.at)
 }
@@ -139,34 +146,12 @@ func (f *mergedFile) hasDifferentSides() bool {
 	return !f.isMergeable && !f.ours.at.hasSameContent(f.theirs.at)
 }
 
-// isRemovedInBothScopes reports a file that each scope deleted or moved by itself. No chain orders the two.
-func (p *mergePlanner) isRemovedInBothScopes(file *mergedFile) bool {
-	return p.source.isExternal && file.isRemovedByBoth() && file.theirs.position.Index <= file.base.position.Index
-}
-
 func (f *mergedFile) isRemovedByBoth() bool {
 	return f.isChangedByOurs() && f.ours.at.isAbsent() && f.theirs.at.isAbsent()
 }
 
-// keepsTwoDestinations reports whether two scopes removed a file of group, and the chains keep a destination of each.
-// Positions do not show these moves if this scope's chain lacks the version of Base, as after a rejected edit.
-func (p *mergePlanner) keepsTwoDestinations(group []*mergedFile) bool {
-	keepsOurs, keepsTheirs := false, false
-	for _, file := range group {
-		if file.isKept() && file.isChangedByOurs() != file.isChangedByTheirs() {
-			keepsOurs, keepsTheirs = keepsOurs || file.isChangedByOurs(), keepsTheirs || file.isChangedByTheirs()
-		}
-	}
-	return p.source.isExternal && keepsOurs && keepsTheirs && slices.ContainsFunc(group, (*mergedFile).isRemovedByBoth)
-}
-
-// isDeleteLostInRebase reports an unpushed delete that a cherry-pick omits, because Ours has a retracted or unpushed
-// delete of file. If it is the source of a move, the new commit only creates a file, which copies the live version
-// or undoes the delete of Ours.
-func (p *mergePlanner) isDeleteLostInRebase(file *mergedFile) bool {
-	isRemoved := file.isChangedByTheirs() && file.ours.at.isAbsent() && file.theirs.at.isAbsent()
-	isUnordered := file.ours.position.IsVoid || file.ours.position.IsEdit
-	return p.query.Kind == KindCherryPick && isRemoved && isUnordered && file.theirs.position.IsEdit
+func (f *mergedFile) isEditedByTheirs() bool {
+	return f.isChangedByTheirs() && f.theirs.position.IsEdit
 }
 
 func (f *mergedFile) isWrittenByTheirs() bool {

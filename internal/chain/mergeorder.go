@@ -19,6 +19,7 @@ type mergePlanner struct {
 	keys   orderedSet[filekey.Key]
 	files  map[filekey.Key]*mergedFile
 	groups fileGroups
+	assets *assetGraph
 	// isRefused has the files of which the push of a side is refused, whoever holds the lock.
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
@@ -38,8 +39,6 @@ type mergedFile struct {
 	ordered tracedCommit
 	// isConflict reports that they select none.
 	isConflict bool
-	// divergesFromVoidMove is the result of isDivergedFromVoidMove.
-	divergesFromVoidMove bool
 
 	// target is the version after the user's choices. buildPlan sets these fields.
 	target                snapshot
@@ -63,6 +62,7 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 	if e.history.drafts[query.Theirs] == nil && query.Kind != KindFile {
 		p.source, err = e.findOrigin(query.Theirs, e.scope)
 	}
+	p.assets = e.newAssetGraph(e.scope, p.source.scopes)
 	return p, err
 }
 
@@ -89,7 +89,7 @@ func (p *mergePlanner) orderFiles() error {
 	}
 	for _, step := range []func() error{
 		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
-		p.joinResolvedMoves, p.resolveSplitMoves,
+		p.joinResolvedMoves,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -166,15 +166,6 @@ func (p *mergePlanner) addPendingFiles() error {
 		if err := p.joinMergedMoves(file); err != nil {
 			return err
 		}
-		if err := p.omitMovedVersion(file); err != nil {
-			return err
-		}
-		if err := p.joinRejectedMove(file); err != nil {
-			return err
-		}
-		if file.divergesFromVoidMove, err = p.isDivergedFromVoidMove(file); err != nil {
-			return err
-		}
 		for _, key := range p.groups.takeNewMembers(file.key) {
 			p.keys.add(key)
 		}
@@ -234,6 +225,9 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 		file.isConflict = isConflict
 		return err
 	}
+	if isDeleted, err := p.hasMergedLaterDelete(file); err != nil || isDeleted {
+		return err
+	}
 	switch threeway.ResolveCandidates(file.base.getVersion(), ours.getVersion(), theirs.getVersion()) {
 	case threeway.Theirs:
 		file.ordered = theirs
@@ -253,9 +247,55 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 			file.isConflict, err = file.stored.hasVoidMove(theirs.at)
 			return err
 		}
-		return p.followSourceMove(file, floor)
 	}
 	return nil
+}
+
+// isRemovedAsText reports whether one side removed file while it was mergeable, and the other has made it unmergeable
+// with an edit. That link follows the absent base link, although its author never had the removal.
+func (p *mergePlanner) isRemovedAsText(file *mergedFile) (bool, error) {
+	removed, edited := file.ours, file.theirs
+	if edited.at.isAbsent() {
+		removed, edited = edited, removed
+	}
+	isMerge := (p.query.Kind == KindMerge || p.query.Kind == KindSquash) && !p.source.isExternal
+	isUnlinked := !file.base.at.isAbsent() && file.base.position.Index == OffChain && !file.base.position.IsVoid
+	isEdited := !edited.at.isAbsent() && !edited.at.hasSameContent(file.base.at) && !edited.position.IsVoid
+	isRemoved := removed.at.isAbsent() && removed.position.Index == file.stored.record.Head.BaseIndex
+	if !isMerge || !isUnlinked || !isEdited || !isRemoved {
+		return false, nil
+	}
+	isOpaque, err := p.History.IsOpaque(file.base.at.getContent())
+	if err != nil || isOpaque {
+		return false, err
+	}
+	// A side that has the removal from a squash has created the file again.
+	commits, err := p.listCommits(edited.at.commit, func(commit oid.ID) (bool, error) { return p.History.IsAncestor(commit, p.query.Base) })
+	if err != nil {
+		return false, err
+	}
+	versions, err := p.readSnapshots(commits, file.key)
+	return err == nil && !slices.ContainsFunc(versions, snapshot.isAbsent), err
+}
+
+// hasMergedLaterDelete reports whether Ours and Base lack file, and Ours descends from a delete that follows the version
+// of Theirs in another scope. Of several merge bases, Base can be one that precedes the file.
+func (p *mergePlanner) hasMergedLaterDelete(file *mergedFile) (bool, error) {
+	if !file.base.at.isAbsent() || !file.ours.at.isAbsent() || file.theirs.at.isAbsent() {
+		return false, nil
+	}
+	return containsMatch(p.source.scopes, func(scope Scope) (bool, error) {
+		chain, err := p.getChain(scope, file.key, file.theirs.at)
+		if err != nil {
+			return false, err
+		}
+		sides, err := chain.locateParents([]snapshot{file.ours.at, file.theirs.at})
+		if err != nil {
+			return false, err
+		}
+		ours, theirs := sides.locations[0], sides.locations[1]
+		return theirs.position != OffChain && ours.position > theirs.position, nil
+	})
 }
 
 // isDeletedInSourceScope reports whether another scope has removed the file of Base, and Theirs only matches the base
@@ -263,15 +303,6 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 func (p *mergePlanner) isDeletedInSourceScope(file *mergedFile) bool {
 	return p.source.isExternal && file.isChangedByTheirs() && file.theirs.at.isAbsent() && !file.ours.at.isAbsent() &&
 		!file.ours.position.IsVoid && file.theirs.position.Index == file.stored.record.Head.BaseIndex
-}
-
-// followSourceMove replaces the selected version of file with a delete after the link at index, if Theirs has moved it.
-func (p *mergePlanner) followSourceMove(file *mergedFile, index int) error {
-	isMoved, err := p.isMovedInSourceScope(file)
-	if isMoved {
-		file.ordered = tracedCommit{file.theirs.at, Position{Index: index, IsEdit: true}}
-	}
-	return err
 }
 
 // canTakeExternalEdit reports whether the plan takes the version of Theirs, which is from another scope, so that no
@@ -380,7 +411,7 @@ func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 		return err
 	}
 	file.ordered = tracedCommit{getLinkSnapshot(link), Position{Index: index}}
-	return p.followSourceMove(file, index)
+	return nil
 }
 
 // joinResolvedMoves treats a move that Result makes by itself as one unit, because restoring only its source would

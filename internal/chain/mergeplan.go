@@ -93,12 +93,19 @@ func (r Rules) PlanMerge(query MergeQuery) (MergePlan, error) {
 	if err := planner.orderFiles(); err != nil {
 		return MergePlan{}, err
 	}
-	if err := planner.markMovesOfDeletedAssets(); err != nil {
+	if err := planner.takeForeignMovesWhole(); err != nil {
 		return MergePlan{}, err
 	}
 	for {
 		plan, err := planner.buildPlan()
-		if err != nil || query.Kind == KindCherryPick || query.Kind == KindFile {
+		if err != nil || query.Kind == KindFile {
+			return plan, err
+		}
+		isReopened, err := planner.reopenCheckedConflicts()
+		if isReopened && err == nil {
+			continue
+		}
+		if err != nil || query.Kind == KindCherryPick {
 			return plan, err
 		}
 		isFinal, err := r.checkMergePlan(planner, &plan)

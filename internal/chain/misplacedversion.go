@@ -16,7 +16,7 @@ func (e *evaluation) findMisplacedVersion(step *step, file *pendingFile) (Violat
 	if indexes, err := chain.listIndexes(content); err != nil || len(indexes) > 0 {
 		return Violation{}, err
 	}
-	source, err := e.findSource(step.scope, LinkID{change.key, chain.record.Head.Index}, isAnySource,
+	source, err := e.findSource(step.scope, LinkID{change.key, chain.record.Head.Index},
 		func(source MoveMember) (bool, error) {
 			return e.isMisplacedFrom(step, source.LinkID, change.result, chain.holder != "" || e.isImport)
 		})

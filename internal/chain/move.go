@@ -30,6 +30,9 @@ func (e *evaluation) checkPendingFiles(step *step) error {
 	if err := e.checkClosure(step); err != nil {
 		return err
 	}
+	if err := e.markForeignMoveDiscards(step); err != nil {
+		return err
+	}
 	isAppended := map[*pendingFile]bool{}
 	for _, file := range step.pending {
 		if file.isEdit() {

@@ -1,12 +1,8 @@
 package chain
 
-import "causal.example/causal/internal/chain/filekey"
-
 // findSource follows the asset of link id back through the moves of scope, breadth first, and returns the first source
-// that isMatch accepts, or nil. It neither tests nor passes a source that isFollowed rejects.
-func (e *evaluation) findSource(
-	scope Scope, id LinkID, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
-) (*MoveMember, error) {
+// that isMatch accepts, or nil.
+func (e *evaluation) findSource(scope Scope, id LinkID, isMatch func(MoveMember) (bool, error)) (*MoveMember, error) {
 	var queue orderedSet[LinkID]
 	queue.add(id)
 	for index := 0; index < len(queue.values); index++ { //nolint:intrange // The body appends to queue.
@@ -15,9 +11,6 @@ func (e *evaluation) findSource(
 			return nil, err
 		}
 		for _, source := range sources {
-			if !isFollowed(source) {
-				continue
-			}
 			isFound, err := isMatch(source)
 			if err != nil {
 				return nil, err
@@ -29,23 +22,6 @@ func (e *evaluation) findSource(
 		}
 	}
 	return nil, nil
-}
-
-func isAnySource(MoveMember) bool { return true }
-
-// findVersionSource is findSource for the asset that at has in the file key.
-func (e *evaluation) findVersionSource(
-	scope Scope, key filekey.Key, at snapshot, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
-) (*MoveMember, error) {
-	chain, err := e.getChain(scope, key, at)
-	if err != nil || !chain.record.HasMoves {
-		return nil, err
-	}
-	position, err := chain.getPosition(at)
-	if err != nil {
-		return nil, err
-	}
-	return e.findSource(scope, LinkID{key, position}, isFollowed, isMatch)
 }
 
 // listLatestSources returns the sources of the move that put the asset of link id at its path, if a move did.

@@ -64,6 +64,16 @@ func (f *pendingFile) keepsRetractedRemoval(assetIndex, keptIndex int) (bool, er
 	return false, nil
 }
 
+// hasVoidMove reports whether at is at a link of a retracted move, or at a void link that derives from one.
+func (c *fileChain) hasVoidMove(at snapshot) (bool, error) {
+	found, err := c.locate(at)
+	if err != nil {
+		return false, err
+	}
+	moveIndexes, err := c.listVoidMoveIndexes(found.voidIndex)
+	return len(moveIndexes) > 0, err
+}
+
 // listVoidMoveIndexes returns the indexes of the moved links among the void link at voidIndex and the void links from
 // which it derives.
 func (c *fileChain) listVoidMoveIndexes(voidIndex int) (moveIndexes []int, err error) {

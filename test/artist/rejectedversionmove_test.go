@@ -45,13 +45,11 @@ func TestMergeFindsTwoMovesFromAPathThatTheScopeNeverHad(t *testing.T) {
 			alice.runCure(alice.runCausal("merge", "--squash", "main"))
 			alice.submitMove(bay, cove)
 
-			arguments := []string{"merge", "props"}
 			if isMovedInRelease {
 				bob.submitMove(bay, port)
-				require.Contains(t, bob.expectRefusal(exitLocalEdits, arguments...), "--theirs "+cove)
-				arguments = append(arguments, "--theirs", cove)
 			}
-			bob.runCure(bob.runCausal(arguments...))
+			require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "props"), "--theirs "+cove)
+			bob.runCure(bob.runCausal("merge", "props", "--theirs", cove))
 
 			studio.expectPushedPaths("release", "*.umap", docks, cove)
 		})

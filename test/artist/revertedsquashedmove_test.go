@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMergeRestoresTheSourceOfASquashedMoveThatWasReverted(t *testing.T) {
+func TestMergeAsksAboutASquashedMoveThatWasReverted(t *testing.T) {
 	const bay = "Maps/Bay.umap"
 	t.Parallel()
 	for name, arguments := range map[string][]string{
@@ -19,7 +19,8 @@ func TestMergeRestoresTheSourceOfASquashedMoveThatWasReverted(t *testing.T) {
 			bob.runCure(bob.runCausal("merge", "--squash", "main"))
 			alice.submitMove(bay, harbor)
 
-			bob.runCure(bob.runCausal(arguments...))
+			require.Contains(t, bob.expectRefusal(exitLocalEdits, arguments...), "--theirs "+bay+" --theirs "+harbor)
+			bob.runCure(bob.runCausal(append(arguments, "--theirs", harbor)...))
 
 			studio.expectPushedPaths("release", "*.umap", docks, port, harbor)
 		})

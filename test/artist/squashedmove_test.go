@@ -37,19 +37,21 @@ func TestMergeAsksWhenTwoScopesMoveAnAssetThatASquashCopied(t *testing.T) {
 	}
 }
 
-func TestRepeatedSquashesFollowAnotherScopesMovesWithoutAQuestion(t *testing.T) {
+// No squash is an ancestor, so both sides have changed the asset since their merge base.
+func TestRepeatedSquashesAskAboutAnotherScopesMovesButNotItsEdits(t *testing.T) {
 	const bay, cove = "Maps/Bay.umap", "Maps/Cove.umap"
 	studio := newStudio(t)
 	alice, bob := squashPortIntoRelease(studio)
-
-	for _, change := range []func(){
-		func() { alice.submitMove(port, bay) },
-		func() { alice.edit(bay, "port v1") },
-		func() { alice.submitMove(bay, cove) },
-	} {
-		change()
-		bob.runCure(bob.runCausal("merge", "--squash", "main"))
+	squashMove := func(source, destination string) {
+		alice.submitMove(source, destination)
+		require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "--squash", "main"), "--theirs "+source)
+		bob.runCure(bob.runCausal("merge", "--squash", "main", "--theirs", destination))
 	}
+
+	squashMove(port, bay)
+	alice.edit(bay, "port v1")
+	bob.runCure(bob.runCausal("merge", "--squash", "main"))
+	squashMove(bay, cove)
 
 	studio.expectPushedPaths("release", "*.umap", docks, harbor, cove)
 }

@@ -29,6 +29,7 @@ func (a *application) newLockCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.Sync, "sync", false, "first take the latest edit of each file")
 	command.Flags().BoolVar(&options.Take, "take", false, "like --sync, even for a move, a delete, abandoned work or many files")
+	command.Flags().BoolVar(&options.KeepBoth, "keep-both", false, "like --take, even if that leaves one asset at two paths")
 	command.Flags().BoolVar(&options.Wait, "wait", false, "queue for files that others hold; implies --sync")
 	command.Flags().BoolVar(&options.Move, "move", false, "take over the locks that you hold in another working copy")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")

@@ -41,6 +41,7 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 		if parent := cmp.Or(origin.base, origin.tip); !parent.IsZero() {
 			reply.Revision = parent.String()
 		}
+		reply.Conflicts = plan.Conflicts
 		for _, index := range plan.MergeableReferences {
 			reply.MergeableReferences = append(reply.MergeableReferences, body.References[index])
 		}

@@ -47,6 +47,9 @@ func (p carryPlan) findKeys() map[filekey.Key]bool {
 func (s *Session) requireConfirmation(
 	ctx context.Context, job *lockJob, plan carryPlan, carried map[filekey.Key]carry.File,
 ) error {
+	if refusal := plan.refuseConflicts(job, carried); refusal != nil {
+		return refusal
+	}
 	if job.options.Take {
 		return nil
 	}

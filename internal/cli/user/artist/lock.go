@@ -37,6 +37,8 @@ type LockOptions struct {
 	Sync bool
 	// Take implies Sync, and confirms a carry of a delete, of work whose branch is gone, or of many files.
 	Take bool
+	// KeepBoth implies Take, and confirms a carry that duplicates an asset or separates it from its sidecar.
+	KeepBoth bool
 	// Move takes over the locks of the user's other working copies.
 	Move bool
 	// Wait queues for held files, and implies Sync.
@@ -57,6 +59,9 @@ func (o LockOptions) formatCommand() string {
 	if o.Take {
 		command = "git causal lock --take "
 	}
+	if o.KeepBoth {
+		command += "--keep-both "
+	}
 	if o.Move {
 		command += "--move "
 	}
@@ -68,6 +73,9 @@ func (o LockOptions) formatWaitCommand() string {
 	command := "git causal lock --wait "
 	if o.Take {
 		command += "--take "
+	}
+	if o.KeepBoth {
+		command += "--keep-both "
 	}
 	if o.Move {
 		command += "--move "
@@ -88,6 +96,7 @@ type LockResult struct {
 func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, error) {
 	result := LockResult{Synced: []string{}}
 	options.Wait = options.Wait || options.Timeout > 0
+	options.Take = options.Take || options.KeepBoth
 	options.Sync = options.Sync || options.Wait || options.Take
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
 	if options.Sync || s.workingCopy.Branch == "" {

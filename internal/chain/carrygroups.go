@@ -1,0 +1,121 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// takeConflictsWhole runs checkPlannedTree on plan. It takes the paths of each finding whole from one revision of the
+// plan, if that lowers none of them, and otherwise lists them in plan.Conflicts.
+func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
+	graph, err := p.newCarryGraph(plan.Files)
+	if err != nil {
+		return err
+	}
+	for {
+		tree := plannedTree{parents: []oid.ID{p.commit}}
+		for _, file := range plan.Files {
+			tree.addFile(file.File.Key, file.Link.Revision)
+		}
+		conflicts, err := graph.checkPlannedTree(&tree)
+		if err != nil {
+			return err
+		}
+		isAnyRaised := false
+		for _, keys := range conflicts {
+			isRaised, err := p.raiseToOneRevision(&tree, keys, graph.groups[keys[0]])
+			if err != nil {
+				return err
+			}
+			isAnyRaised = isAnyRaised || isRaised
+		}
+		if !isAnyRaised {
+			plan.Conflicts, err = p.describeConflicts(conflicts)
+			return err
+		}
+		if plan.Files, err = p.listFilesWithGroups(); err != nil {
+			return err
+		}
+	}
+}
+
+// newCarryGraph includes the other scopes only if one of files is new to the commit and no move of this scope has
+// brought it there. A squash can have copied it from a scope that has the move.
+func (p *carryPlanner) newCarryGraph(files []CarriedFile) (*assetGraph, error) {
+	isAnyCreated, err := containsMatch(files, func(file CarriedFile) (bool, error) {
+		if file.Link.Content.IsZero() || file.Link.IsMoved() {
+			return false, nil
+		}
+		ours, err := p.readSnapshot(p.commit, file.File.Key)
+		return ours.isAbsent(), err
+	})
+	if err != nil || !isAnyCreated {
+		return p.newAssetGraph(p.scope, nil), err
+	}
+	scopes, err := p.listScopes()
+	return p.newAssetGraph(p.scope, slices.DeleteFunc(slices.Clone(scopes), func(scope Scope) bool {
+		return scope.Name == p.scope.Name || scope.IsArchived
+	})), err
+}
+
+// raiseToOneRevision raises keys to their positions at the first revision from which tree takes one of keys or of
+// group, and which is below tree in none of keys. It reports whether that has raised any.
+func (p *carryPlanner) raiseToOneRevision(tree *plannedTree, keys, group []filekey.Key) (isRaised bool, _ error) {
+	for _, origin := range slices.Concat(keys, group) {
+		revision, isPlanned := tree.sources[origin]
+		if !isPlanned {
+			continue
+		}
+		links, err := p.listHigherLinks(keys, revision)
+		if err != nil {
+			return false, err
+		}
+		for _, link := range links {
+			p.groups.joinSets(link.Key, origin)
+			if err := p.addRequirement(requirement{LinkID: link, origin: p.files[origin].reason.origin}); err != nil {
+				return false, err
+			}
+		}
+		if len(links) > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// listHigherLinks returns the links of keys at revision that the closure lacks, or none if it is above revision in any.
+func (p *carryPlanner) listHigherLinks(keys []filekey.Key, revision oid.ID) (links []LinkID, _ error) {
+	for _, key := range keys {
+		file, err := p.getFile(key)
+		if err != nil {
+			return nil, err
+		}
+		position, err := file.chain.getCommitPosition(revision)
+		if err != nil || position < max(file.index, file.floor) {
+			return nil, err
+		}
+		if position > file.index && (position > file.position || len(file.voidIndexes) > 0) {
+			links = append(links, LinkID{key, position})
+		}
+	}
+	return links, nil
+}
+
+func (p *carryPlanner) describeConflicts(conflicts [][]filekey.Key) ([][]string, error) {
+	var described [][]string
+	for _, keys := range conflicts {
+		paths := make([]string, len(keys))
+		for index, key := range keys {
+			file, err := p.getFile(key)
+			if err != nil {
+				return nil, err
+			}
+			paths[index] = cmp.Or(file.chain.record.Path, string(key))
+		}
+		described = append(described, paths)
+	}
+	return described, nil
+}

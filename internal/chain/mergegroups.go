@@ -1,0 +1,161 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// takeForeignMovesWhole decides each group in which Theirs, from another scope, and Ours have an asset at different
+// paths. No chain orders the two, so the group comes whole from the side that has changed it, or is a conflict.
+func (p *mergePlanner) takeForeignMovesWhole() error {
+	if !p.source.isExternal || p.query.Kind == KindCherryPick {
+		return nil
+	}
+	isRelocated, err := p.joinRelocatedAssets()
+	if err != nil {
+		return err
+	}
+	for _, group := range p.groups.partition(p.keys.values) {
+		if !slices.ContainsFunc(group, func(key filekey.Key) bool { return isRelocated[key] }) {
+			continue
+		}
+		isChangedByOurs, err := containsMatch(group, func(key filekey.Key) (bool, error) {
+			return p.isChangedSinceBase(p.files[key], p.files[key].ours.at, []Scope{p.scope})
+		})
+		if err != nil {
+			return err
+		}
+		isChangedByTheirs, err := containsMatch(group, func(key filekey.Key) (bool, error) {
+			return p.isChangedSinceBase(p.files[key], p.files[key].theirs.at, p.source.scopes)
+		})
+		if err != nil {
+			return err
+		}
+		for _, key := range group {
+			p.files[key].takeChangedSide(isChangedByOurs, isChangedByTheirs)
+		}
+	}
+	return nil
+}
+
+// takeChangedSide orders f as a member of a group that only one side may have changed.
+func (f *mergedFile) takeChangedSide(isChangedByOurs, isChangedByTheirs bool) {
+	switch {
+	case f.isMergeable || !f.hasDifferentSides() && f.ordered.at.hasSameContent(f.ours.at):
+	case !isChangedByTheirs && f.ordered.at.hasSameContent(f.ours.at):
+	case !isChangedByOurs && f.ordered.at.hasSameContent(f.theirs.at):
+	default:
+		// Even if one side is unchanged, the other can have a version that this scope has retracted or replaced.
+		f.isConflict, f.ordered = true, f.ours
+	}
+}
+
+// joinRelocatedAssets joins the paths at which only some of Base, Ours and Theirs have one asset. It returns the paths
+// of moved files at which Ours and Theirs have different assets.
+func (p *mergePlanner) joinRelocatedAssets() (isRelocated map[filekey.Key]bool, _ error) {
+	isRelocated = map[filekey.Key]bool{}
+	isVisited := map[filekey.Key]bool{}
+	for _, key := range slices.Clone(p.keys.values) {
+		if p.files[key].isMergeable {
+			continue
+		}
+		group, err := p.assets.listGroup(key)
+		if err != nil {
+			return nil, err
+		}
+		if group == nil || isVisited[group[0]] {
+			continue
+		}
+		isVisited[group[0]] = true
+		firstPaths := map[assetVersion]filekey.Key{}
+		for _, member := range group {
+			var assets [3]assetVersion
+			for index, commit := range []oid.ID{p.query.Base, p.query.Ours, p.query.Theirs} {
+				if assets[index], err = p.assets.findAsset(commit, member); err != nil {
+					return nil, err
+				}
+			}
+			isRelocated[member] = assets[1] != assets[2]
+			for _, asset := range assets {
+				if asset == (assetVersion{}) || assets[0] == assets[1] && assets[1] == assets[2] {
+					continue
+				}
+				if firstPaths[asset] == "" {
+					firstPaths[asset] = member
+				}
+				p.keys.add(member)
+				p.groups.join(member, firstPaths[asset])
+			}
+		}
+	}
+	return isRelocated, p.addJoinedFiles()
+}
+
+// addJoinedFiles orders the keys that were added after orderFiles had read the others, and joins their sidecars.
+func (p *mergePlanner) addJoinedFiles() error {
+	err := p.addPendingFiles()
+	for _, key := range p.keys.values {
+		p.groups.joinSidecar(key, &p.keys)
+	}
+	return err
+}
+
+// isChangedSinceBase reports whether side differs from Base in file, or has passed a link of one of scopes that Base
+// lacks and that has other content. The content alone hides a move that was undone, and a file that came by a squash
+// and was removed.
+func (p *mergePlanner) isChangedSinceBase(file *mergedFile, side snapshot, scopes []Scope) (bool, error) {
+	if file.isMergeable || !side.hasSameContent(file.base.at) {
+		return !file.isMergeable, nil
+	}
+	return containsMatch(scopes, func(scope Scope) (bool, error) {
+		chain, err := p.getChain(scope, file.key, side)
+		if err != nil {
+			return false, err
+		}
+		ends, err := chain.locateParents([]snapshot{file.base.at, side})
+		if err != nil {
+			return false, err
+		}
+		links, err := chain.listEdits(ends.locations[0].position, ends.locations[1].position)
+		if err != nil {
+			return false, err
+		}
+		return slices.ContainsFunc(links, func(link Link) bool { return link.Content != side.getContent() }), nil
+	})
+}
+
+// reopenCheckedConflicts runs checkPlannedTree on the targets that buildPlan has set. It makes one conflict of the
+// groups of each finding, and reports whether the plan must be built again.
+func (p *mergePlanner) reopenCheckedConflicts() (isReopened bool, _ error) {
+	tree := plannedTree{parents: []oid.ID{p.query.Ours, p.query.Theirs}}
+	for _, key := range p.keys.values {
+		switch file := p.files[key]; {
+		case file.isMergeable:
+		case file.isUndecided:
+			tree.addFile(key, p.query.Ours)
+		default:
+			tree.addFile(key, file.target.commit)
+		}
+	}
+	conflicts, err := p.assets.checkPlannedTree(&tree)
+	if err != nil {
+		return false, err
+	}
+	for _, key := range slices.Concat(conflicts...) {
+		p.keys.add(key)
+	}
+	if err := p.addJoinedFiles(); err != nil {
+		return false, err
+	}
+	for _, keys := range conflicts {
+		for _, key := range keys {
+			file := p.files[key]
+			isReopened = isReopened || !file.isConflict || p.groups.getGroup(key) != p.groups.getGroup(keys[0])
+			file.isConflict = true
+			p.groups.join(key, keys[0])
+		}
+	}
+	return isReopened, nil
+}
