@@ -27,7 +27,7 @@ func TestRepeatedSubmitNamesItsRevisionAndReleasesOnlyTheLocksThatItKept(t *test
 	requireHolders(t, observer, "bob "+castleMap)
 }
 
-func TestCopyOnAnotherBranchHasLandedOnceThatBranchIsMerged(t *testing.T) {
+func TestSubmitToAnotherBranchHasLandedOnceThatBranchIsMerged(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))
 	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
@@ -37,7 +37,7 @@ func TestCopyOnAnotherBranchHasLandedOnceThatBranchIsMerged(t *testing.T) {
 		bob.RunGit("push", "origin", "HEAD:refs/heads/"+branch)
 		alice.RunGit("push", "origin", "HEAD:refs/for/"+branch)
 	}
-	bob.Run("sh", "-c", "git fetch && git reset --hard origin/first && git revert --no-edit HEAD && git push")
+	bob.Run("sh", "-c", "git fetch && git reset --hard origin/first && git revert --no-edit -m 1 HEAD && git push")
 	alice.CommitFile("later.txt", "later\n")
 
 	submitHead(t, alice)
@@ -64,7 +64,7 @@ func TestSecondSubmitWithoutAPullCannotBringBackADeletedAsset(t *testing.T) {
 	}
 	alice.CommitFile(pierMap, "pier 1")
 
-	alice.RunExpectingFailure("(behind: ", "git", "push", "origin", "HEAD:refs/for/main")
+	alice.RunExpectingFailure("by a merge that discards an edit", "git", "push", "origin", "HEAD:refs/for/main")
 }
 
 func TestSubmitIncludesADivergedAncestorOfAReplayedCopy(t *testing.T) {

@@ -131,7 +131,7 @@ func TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles(t *testing.T) {
 }
 
 // A link whose blob the server already had is searched for in the history, and is repeated if that takes too long.
-func TestLargeSubmitOfNewFilesIsRebuiltWithItsLinks(t *testing.T) {
+func TestLargeSubmitOfNewFilesIsMergedWithItsLinks(t *testing.T) {
 	t.Parallel()
 	const fileCount = 6000
 	repository, _ := seedRepository(testcluster.GetShared(t))
@@ -151,7 +151,7 @@ func TestLargeSubmitOfNewFilesIsRebuiltWithItsLinks(t *testing.T) {
 	bob.RunGit("fetch")
 	lastPath := fmt.Sprintf("Props/%d.bin", fileCount-1)
 	carol := repository.NewClient("carol", "c")
-	requireChain(t, carol, lastPath, bob.GetRevision("origin/main"))
+	requireChain(t, carol, lastPath, alice.GetRevision("props"))
 	// A squash has the content without the ancestry, which is enough only for a link that is not repeated.
 	squash := bob.RunGit("commit-tree", "-p", "HEAD", "-m", "Squash", "origin/main^{tree}")
 	bob.RunGit("push", "--no-verify", "origin", squash+":refs/heads/squash")

@@ -58,14 +58,14 @@ func TestSubmitsFromThreeOfficesAllLandWithoutARetry(t *testing.T) {
 	}
 }
 
-func TestRebuiltSubmitIsTheLinkReleasesItsLockAndLandsOnce(t *testing.T) {
+func TestMergedSubmitKeepsItsCommitsReleasesItsLockAndLandsOnce(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))
 	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
 	bob.RunGit("lfs", "lock", harborMap)
 	bob.CommitFile(harborMap, "harbor 1")
 	bob.CommitFile(harborMap, "harbor 2")
-	alice.CommitFile(script, "unrelated\n")
+	tip := alice.CommitFile(script, "unrelated\n")
 	alice.RunGit("push")
 
 	landed := submitHead(t, bob, "-o", "unlock")
@@ -73,12 +73,12 @@ func TestRebuiltSubmitIsTheLinkReleasesItsLockAndLandsOnce(t *testing.T) {
 		t.Errorf("the repeated submit gave %s; expected %s", repeated, landed)
 	}
 	alice.RunGit("pull")
-	requireChain(t, repository.NewClient("carol", "b"), harborMap, alice.GetRevision("HEAD~"), landed)
+	requireChain(t, repository.NewClient("carol", "b"), harborMap, bob.GetRevision("HEAD~"), bob.GetRevision("HEAD"))
 	requireHolders(t, repository.NewClient("carol", "b"))
 	requireContent(t, alice, script, "unrelated\n")
-	if author := alice.RunGit("log", "-1", "--format=%an"); author != bob.RunGit("log", "-1", "--format=%an") {
-		t.Errorf("author = %q; expected bob's name", author)
-	}
+	const format = "--format=%an %ae %at %s"
+	require.Equal(t, bob.RunGit("log", "-1", format), alice.RunGit("log", "-1", format))
+	require.Equal(t, []string{landed, tip, bob.GetRevision("HEAD")}, strings.Fields(alice.RunGit("log", "-1", "--format=%H %P")))
 }
 
 func TestSubmittedCommitDoesNotLandAgainAfterItWasRevertedOrEdited(t *testing.T) {
@@ -297,8 +297,8 @@ func testRetriedSubmit(t *testing.T, hasMerge bool) {
 	}
 }
 
-// The rebase of the carry is a create that needs no lock, and would undo the delete.
-func TestCutOffReplicaRefusesASubmittedCarryOfADeletedFileAsBehind(t *testing.T) {
+// The merge of the carry would undo the delete.
+func TestCutOffReplicaRefusesASubmittedCarryOfADeletedFile(t *testing.T) {
 	t.Parallel()
 	const dockMap = "Maps/Dock.umap"
 	cluster := startPartitionableCluster(t)
@@ -318,5 +318,40 @@ func TestCutOffReplicaRefusesASubmittedCarryOfADeletedFileAsBehind(t *testing.T)
 	healAndReplay(cluster, carol)
 	require.Equal(t, alice.GetRevision("HEAD")+"\trefs/heads/main", carol.RunGit("ls-remote", "--refs", "origin"))
 	require.Contains(t, output, "cannot reach a majority")
-	require.Contains(t, output, "git causal rescue "+dockMap)
+	require.Contains(t, output, dockMap+" was changed without holding its lock, by a merge that discards an edit")
 }
+
+func TestSubmitFastForwardsOnlyIfTheTipIsOnItsFirstParentLine(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
+	first := alice.CommitFile("alice.txt", "alice\n")
+	require.Equal(t, first, submitHead(t, alice))
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("pull", "--no-edit")
+
+	landed := submitHead(t, bob)
+
+	bob.RunGit("fetch")
+	require.Equal(t, []string{landed, first, bob.GetRevision("HEAD")}, strings.Fields(bob.RunGit("log", "-1", "--format=%H %P", "origin/main")))
+}
+
+// The second submit has two merge bases with the branch: the first submit, and the tip that was pulled before that landed.
+func TestSubmitWithTwoMergeBasesLands(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "a")
+	alice.CommitFile("alice.txt", "alice\n")
+	submitHead(t, alice)
+	first := bob.CommitFile("bob.txt", "first\n")
+	bob.RunGit("pull", "--no-edit")
+	bob.RunGit("push", "origin", first+":refs/for/main")
+	bob.CommitFile("bob.txt", "second\n")
+
+	submitHead(t, bob)
+
+	alice.RunGit("pull")
+	requireContent(t, alice, "alice.txt", "alice\n")
+	requireContent(t, alice, "bob.txt", "second\n")
+}
+
