@@ -354,4 +354,3 @@ func TestSubmitWithTwoMergeBasesLands(t *testing.T) {
 	requireContent(t, alice, "alice.txt", "alice\n")
 	requireContent(t, alice, "bob.txt", "second\n")
 }
-
