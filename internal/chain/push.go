@@ -229,6 +229,9 @@ func (e *evaluation) updateTrunk(branch *BranchPlan, scope Scope) error {
 	if err := e.checkUpdate(branch, scope, scope.TrunkTip); err != nil {
 		return err
 	}
+	if err := e.checkLanding(branch, scope); err != nil {
+		return err
+	}
 	scope.TrunkTip = branch.NewTip
 	e.putScope(scope)
 	if branch.Branch == DefaultBranch && e.plan.ChangesAttributes {

@@ -106,6 +106,8 @@ type Violation struct {
 	IsRootCommit bool
 	// IsSynced is set with CauseUnchosen if a commit with Commit.IsSync carries Link, and IsOverwrite if the push has Push.Overwrite.
 	IsSynced, IsOverwrite bool
+	// IsSubmit is set with CauseUnchosen if Commit, the pushed commit, lands by Push.SubmitMerge.
+	IsSubmit bool
 }
 
 // Refusal is the error that reports violations. It lists a file at most once

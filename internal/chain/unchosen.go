@@ -81,6 +81,16 @@ func (e *evaluation) checkLanding(branch *BranchPlan, scope Scope) error {
 		return nil
 	}
 	violations, err := e.listUnchosenLinks(scope, branch.NewTip)
+	if len(violations) > 0 && branch.NewTip == e.push.SubmitMerge {
+		// The advice repeats the submit, and only the server has its merge.
+		merge, err := e.History.ReadCommit(branch.NewTip)
+		if err != nil {
+			return err
+		}
+		for index := range violations {
+			violations[index].Commit, violations[index].IsSubmit = merge.Parents[1], true
+		}
+	}
 	e.violations = append(e.violations, violations...)
 	return err
 }

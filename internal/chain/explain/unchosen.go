@@ -25,9 +25,13 @@ func refuseUnchosenEdit(violation chain.Violation, link *api.Link) *api.Refusal 
 	if violation.IsOverwrite {
 		options += " -o " + api.PushOptionOverwrite
 	}
+	refPrefix := api.BranchRefPrefix
+	if violation.IsSubmit {
+		refPrefix = api.SubmitRefPrefix
+	}
 	return newFileRefusal(api.CodeUnchosenEdit, violation.Path, violation.Branch, link,
 		DescribeUnchosenEdit(violation.Path, violation.Branch, link), DescribeLink(link), omitAdvice,
 		"Or land it on purpose, which cannot be retracted:  git push "+options+" origin "+
-			shellescape.Quote(violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
+			shellescape.Quote(violation.Commit.String()+":"+refPrefix+violation.Branch),
 		"A git-causal that prints this message is too old to land it. Upgrade it.")
 }

@@ -155,6 +155,8 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	push := chain.Push{
 		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
 		Scope: p.options.scope, Overwrite: p.options.overwrite,
+		// A replay has passed that check as a provisional push, with options that the journal omits.
+		Land: p.options.land || p.isServerMade,
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
 		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport, SubmitMerge: p.submitMerge,
 	}
