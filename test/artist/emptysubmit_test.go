@@ -108,8 +108,7 @@ func TestSubmitOfOtherUsersCommitsIsRefusedWhileOnlyAProvisionalPushHasThem(t *t
 			s.cutOffOfficeC(bob)
 			alice.CommitFile(notes, "alice\n")
 			alice.RunGit("push")
-			// A reflog has whole seconds.
-			bob.Run("sh", "-c", `GIT_COMMITTER_DATE="$(($(date +%s) - 5)) +0000" git pull origin feature`)
+			bob.Run("sh", "-c", "git config core.logAllRefUpdates false && rm -r .git/logs && git pull origin feature")
 			if !testCase.pushesFeatureOnly {
 				carol.CommitFile(notes, "carol\n")
 			}

@@ -93,32 +93,6 @@ func TestKnownIssueEditAfterAMixedResetOfItsCarryIsRefused(t *testing.T) {
 	s.expectPushed("main", harbor, "harbor v2")
 }
 
-func TestKnownIssueSubmitWithoutReflogsOfOtherUsersCommitsSucceedsBeforeTheirPushDiverges(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	s.cluster.WaitForReplicas("a", "b", "c")
-	alice, bob, carol := s.join("alice", "a"), s.joinWithClone("bob", "c"), s.join("carol", "c")
-	bob.Run("sh", "-c", "git config core.logAllRefUpdates false && rm -r .git/logs")
-	carol.CommitFile("feature.txt", "feature\n")
-	carol.RunGit("push", "origin", "HEAD:refs/heads/feature")
-	s.cutOffOfficeC(bob)
-	alice.CommitFile(notes, "alice\n")
-	alice.RunGit("push")
-	bob.RunGit("pull", "origin", "feature")
-	carol.CommitFile(notes, "carol\n")
-	carol.RunGit("push")
-	bob.RunGit("fetch")
-
-	output := bob.runWronglyAccepted("causal", "submit")
-
-	require.Contains(t, output, "provisional")
-	s.reconnectOfficeC()
-	require.False(t, s.join("alice", "c").isTracked("feature.txt"))
-	bob.runCausal("submit")
-	s.expectPushed("main", "feature.txt", "feature\n")
-	s.expectPushed("main", notes, "alice\n")
-}
-
 func TestKnownIssueEditThatIsAmendedIntoACarryIsRefusedAfterACarryOnAnotherBranch(t *testing.T) {
 	s := newCarryStudio(t)
 	bob := s.joinWithClone("bob", "a")

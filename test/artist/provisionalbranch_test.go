@@ -234,7 +234,8 @@ func blockReplayOfCarolsPush(t *testing.T, hasSetup bool) (s *studio, carol arti
 	}
 	s.cutOffOfficeC(carol)
 	carol.CommitFile(notes, "one\n2\n3\n4\n5\n")
-	require.Contains(t, carol.RunGit("push"), "provisional")
+	// The replica keeps serving the provisional tip of the second branch.
+	require.Contains(t, carol.RunGit("push", "origin", "main", "main:served"), "provisional")
 	committedTip := alice.CommitFile(notes, "1\n2\n3\n4\nfive\n")
 	alice.RunGit("push")
 	s.cluster.Heal()
@@ -253,6 +254,7 @@ func TestPullWithRebaseKeepsTheCommitsOfABlockedReplay(t *testing.T) {
 	carol.RunGit("pull", "--rebase")
 
 	carol.expectFile(notes, merged)
+	require.Contains(t, carol.RunGit("for-each-ref", "refs/causal/provisional/"), "/served")
 	carol.CommitFile("later.txt", "later\n")
 	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
 	s.reconnectOfficeC()
@@ -262,12 +264,12 @@ func TestPullWithRebaseKeepsTheCommitsOfABlockedReplay(t *testing.T) {
 	s.expectPushed("main", "later.txt", "later\n")
 }
 
-func TestKnownIssueStockPullWithRebaseDropsTheCommitsOfABlockedReplay(t *testing.T) {
+func TestCommitsOfABlockedReplayReturnToACloneWithoutSetupAfterTheReplay(t *testing.T) {
 	s, carol, temporaryDirectory := blockReplayOfCarolsPush(t, false)
 
 	carol.RunGit("pull", "--rebase")
 
-	testcluster.FailIfFixed(t, strings.HasPrefix(carol.RunGit("show", "HEAD:"+notes), "one"), "the branch has carol's commit")
+	require.Equal(t, carol.GetRevision("origin/main"), carol.GetRevision("HEAD"))
 	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
 	s.reconnectOfficeC()
 	carol.RunGit("pull", "--rebase")

@@ -1,6 +1,11 @@
 package repo_test
 
 import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,4 +60,45 @@ func TestCureOfACopyWithItsOriginalKeepsThePushersOwnDivergedCommit(t *testing.T
 	carol.RunExpectingFailure("git reset --keep origin/main && git cherry-pick --keep-redundant-commits "+diverged[:12], "git", "push")
 
 	requireContent(t, repository.Clone("alice", "a"), script, "alice\n")
+}
+
+// addSubmittedCommit makes the last journal entry of the stopped replica c that of a release which had rebased original.
+func addSubmittedCommit(t *testing.T, cluster *testcluster.Cluster, original string) {
+	t.Helper()
+	entries := listJournalEntries(t, cluster)
+	path := filepath.Join(entries[len(entries)-1], "push.json")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var description struct{ Entry json.RawMessage }
+	require.NoError(t, json.Unmarshal(content, &description))
+	fields := fmt.Sprintf(`"submitted_commits":[%q],"authorships":["Ym9i"],"submitted_parents":[%[1]q],"branch_epoch"`, original)
+	entry := strings.Replace(string(description.Entry), `"branch_epoch"`, fields, 1)
+	content = fmt.Appendf(nil, `{"format":2,"checksum":%d,"entry":%s}`, crc32.ChecksumIEEE([]byte(entry)), entry)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestReplayOfASubmitThatAReleaseRebasedRecordsItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.CommitFile("carol.txt", "carol\n")
+	pushProvisionally(t, carol, "main")
+	original := bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("pull", "--rebase")
+	pushProvisionally(t, bob, "main")
+	cluster.GetReplica("c").KillAndWaitForGit()
+	addSubmittedCommit(t, cluster, original)
+	cluster.Heal()
+
+	cluster.Restart("c")
+
+	healAndWaitForEmptyJournal(t, cluster)
+	bob.RunGit("pull", "--ff-only")
+	requireContent(t, bob, "alice.txt", "alice\n")
+	bob.RunGit("merge", "--no-edit", original)
+	bob.RunExpectingFailure("has both commit "+original[:12], "git", "push")
 }

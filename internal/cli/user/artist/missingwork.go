@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -180,7 +181,10 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 		}
 	}
 	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record, kept: kept, isRestored: isRestored}
-	if missing, err = check.run(ctx); err != nil {
+	if missing, err = check.run(ctx); errors.Is(err, errStale) && !isRestored {
+		missing, err = check.runPerBranch(ctx)
+	}
+	if err != nil {
 		return nil, false, err
 	}
 	if isRestored {
@@ -190,6 +194,27 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	}
 	return missing, check.isRewound, err
+}
+
+// runPerBranch is run for the branches of c.kept that are not stale. While a replay keeps failing, the replica's
+// reply is stale only if it concerns a branch whose provisional tip is still served. A fetch rewinds the others.
+func (c *refCheck) runPerBranch(ctx context.Context) (missing []missingWork, _ error) {
+	keptByBranch := map[string][]workcopy.KeptRef{}
+	for _, ref := range c.kept {
+		keptByBranch[ref.Branch] = append(keptByBranch[ref.Branch], ref)
+	}
+	if len(keptByBranch) < 2 {
+		return nil, errStale
+	}
+	for _, branch := range slices.Sorted(maps.Keys(keptByBranch)) {
+		c.kept = keptByBranch[branch]
+		branchMissing, err := c.run(ctx)
+		if err != nil && !errors.Is(err, errStale) {
+			return nil, err
+		}
+		missing = append(missing, branchMissing...)
+	}
+	return missing, nil
 }
 
 // archiveWork ends the reports of work and of its lost pushes, and leaves its commits in the clone.

@@ -199,47 +199,6 @@ func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) e
 	return nil
 }
 
-// findUnconfirmedCommit returns the newest commit in committedTip..s.base that the user has made, or has taken from
-// another branch, unless this clone has pushed it to branch.
-func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
-	record, recordError := s.store.ReadPushRecord()
-	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
-	ownEmail, emailError := s.workingCopy.GetCommitterEmail(ctx)
-	if err := cmp.Or(recordError, keptError, emailError); err != nil {
-		return oid.Zero, err
-	}
-	var pushedTips []oid.ID
-	for _, kept := range keptRefs {
-		if kept.Branch == branch {
-			pushedTips = append(pushedTips, kept.Commit)
-		}
-	}
-	// A cut-off replica can lack a push that a majority has accepted.
-	acceptedTip := record.FindLastUpdate(api.BranchRefPrefix + branch).NewTip
-	if _, err := s.workingCopy.ReadCommit(acceptedTip); err == nil {
-		pushedTips = append(pushedTips, acceptedTip)
-	}
-	pushed, pushedError := s.workingCopy.SummarizeCommits(ctx, pushedTips, []oid.ID{committedTip}, -1)
-	commits, err := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, []oid.ID{committedTip}, -1)
-	isUnpulledTip, reflogError := s.workingCopy.CollectUnpulledTips(ctx, branch)
-	if err := cmp.Or(pushedError, err, reflogError); err != nil {
-		return oid.Zero, err
-	}
-	isPushed := map[oid.ID]bool{}
-	for _, commit := range pushed {
-		isPushed[commit.ID] = true
-	}
-	for _, commit := range commits {
-		// The server gives the merge that it makes for a submit the submitter's address.
-		isOwn := commit.CommitterEmail == ownEmail && len(commit.Parents) < 2
-		isMergeOfPush := len(commit.Parents) == 2 && slices.Contains(pushedTips, commit.Parents[1])
-		if (isOwn || isUnpulledTip[commit.ID] && !isMergeOfPush) && !isPushed[commit.ID] {
-			return commit.ID, nil
-		}
-	}
-	return oid.Zero, nil
-}
-
 // pushSubmission checks, uploads and lands submitted.commit, and returns the revision that it became.
 // It removes from plan the locks that must be kept, and describes the push in result.
 func (s *Session) pushSubmission(

@@ -1,0 +1,55 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// findUnconfirmedCommit returns the newest commit in committedTip..s.base that the user has made, or that another
+// branch has too, unless this clone has pushed it to branch. Any other one is only its pusher's, who learns if it diverges.
+func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
+	record, recordError := s.store.ReadPushRecord()
+	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	ownEmail, emailError := s.workingCopy.GetCommitterEmail(ctx)
+	otherTips, tipsError := s.workingCopy.ListTrackingTips(ctx)
+	if err := cmp.Or(recordError, keptError, emailError, tipsError); err != nil {
+		return oid.Zero, err
+	}
+	var pushedTips []oid.ID
+	for _, kept := range keptRefs {
+		if kept.Branch == branch {
+			pushedTips = append(pushedTips, kept.Commit)
+		}
+	}
+	// A cut-off replica can lack a push that a majority has accepted.
+	acceptedTip := record.FindLastUpdate(api.BranchRefPrefix + branch).NewTip
+	if _, err := s.workingCopy.ReadCommit(acceptedTip); err == nil {
+		pushedTips = append(pushedTips, acceptedTip)
+	}
+	delete(otherTips, branch)
+	confirmedTips := append(slices.Clone(pushedTips), committedTip)
+	commits, commitsError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, confirmedTips, -1)
+	exclusiveCommits, exclusiveError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, slices.AppendSeq(confirmedTips, maps.Values(otherTips)), -1)
+	if err := cmp.Or(commitsError, exclusiveError); err != nil {
+		return oid.Zero, err
+	}
+	isExclusive := map[oid.ID]bool{}
+	for _, commit := range exclusiveCommits {
+		isExclusive[commit.ID] = true
+	}
+	for _, commit := range commits {
+		// The server gives the merge that it makes for a submit the submitter's address.
+		isMergeOfPush := len(commit.Parents) == 2 && slices.Contains(pushedTips, commit.Parents[1])
+		isOwn := commit.CommitterEmail == ownEmail && len(commit.Parents) < 2
+		if isOwn || (!isExclusive[commit.ID] && !isMergeOfPush) {
+			return commit.ID, nil
+		}
+	}
+	return oid.Zero, nil
+}
