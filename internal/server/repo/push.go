@@ -44,8 +44,6 @@ type pushOptions struct {
 	parentScope string
 	// reportsVersion is api.PushOptionVersion.
 	reportsVersion bool
-	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
-	isServerRetry bool
 	// The rest is for "causald import".
 	isImport, isDryRun, allowsMissingLFS bool
 	// importScopes joins the arguments of api.PushOptionImportScopes.

@@ -63,6 +63,8 @@ type Service struct {
 	budget   *budget.Budget
 	// lockTimeout is defaultLockTimeout, except in tests.
 	lockTimeout time.Duration
+	// forwardTimeout is defaultForwardTimeout, except in tests.
+	forwardTimeout time.Duration
 
 	watchers   fileWatchers
 	sequencers sequencers
@@ -117,6 +119,8 @@ type Request struct {
 
 	// answers is nil until an evaluation has needed objects from a peer.
 	answers *peerAnswers
+	// submitFenceVersion is forwardedSubmit.FenceVersion at the leader, and otherwise nil.
+	submitFenceVersion *uint64
 }
 
 func (r Request) getKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }
@@ -135,7 +139,7 @@ func New(config Config) (*Service, error) {
 			localObjects: config.Objects, getStatus: config.GetStatus, logger: config.Logger, journal: journal,
 		},
 		database: config.Database, objects: config.Objects, network: config.Network, budget: config.Budget,
-		lockTimeout: defaultLockTimeout,
+		lockTimeout: defaultLockTimeout, forwardTimeout: defaultForwardTimeout,
 	}
 	service.replicator = service
 	service.abandoned, err = openAbandonedGrants(filepath.Join(config.JournalDirectory, abandonedGrantsName))
@@ -217,6 +221,9 @@ func (s *Service) newWriteSession(ctx context.Context, request Request, txn *sta
 
 // beginWrite returns an authorized session whose writes go to txn.
 func (s *Service) beginWrite(ctx context.Context, request Request, txn *state.Txn, required state.Role) (current *session, err error) {
+	if err := request.requireSubmitFence(txn); err != nil {
+		return nil, err
+	}
 	current = s.newWriteSession(ctx, request, txn)
 	current.role, err = checkRole(txn, request, required)
 	return current, err

@@ -21,7 +21,6 @@ import (
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
-	"causal.example/causal/internal/timing"
 )
 
 // submitPath is the peer route whose body is a forwardedSubmit and then the pack.
@@ -45,21 +44,23 @@ type forwardedSubmit struct {
 	Uploads objectsync.Confirmation `json:"uploads"`
 	// MayDecline is set if the sender still has the pack.
 	MayDecline bool `json:"may_decline"`
+	// FenceVersion is the sender's version of the caller's state.SubmitFence, or nil if it cannot repeat the submit.
+	FenceVersion *uint64 `json:"fence_version,omitempty"`
 }
 
 type submitReply struct {
 	Messages []string     `json:"messages"`
 	Refusal  *api.Refusal `json:"refusal,omitempty"`
-	// IsDeclined reports that the leader lacks disk space, and has not begun the submit.
+	// IsDeclined reports that the leader has not landed the submit and never will: it lacks disk space, or is fenced.
 	IsDeclined bool `json:"is_declined,omitempty"`
 }
 
 // routeSubmit sends a submit to the leader, so that all offices share one
-// sequencer. If the leader is unknown, does not answer or lacks disk space, it runs here.
+// sequencer. If the leader is unknown or degraded, does not answer or lacks disk space, it runs here.
 func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
 	status := s.getStatus()
 	index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == status.Leader })
-	if status.Leader == status.Name || index < 0 || !status.HasQuorum || !status.Members[index].IsReachable {
+	if status.Leader == status.Name || index < 0 || !status.HasQuorum || !status.Members[index].IsReachable || status.Members[index].IsDegraded {
 		return s.runSubmit(ctx, request, push, options, true)
 	}
 	start, isSmall, err := readPackStart(push.Pack)
@@ -77,7 +78,7 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	}
 	push.Pack = openPack()
 	leader := peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}
-	reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall)
+	reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall, isRepeatable)
 	push.Pack = openPack()
 	switch {
 	case err != nil:
@@ -96,14 +97,19 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	if !isRepeatable {
 		return nil, unknown
 	}
-	// A repeated submit adds nothing, but the first may still land after a refusal of the second.
-	options.isServerRetry = true
-	messages, err := s.runSubmit(ctx, request, push, options, true)
-	if err != nil {
-		s.logger.Warn("a submit that the leader did not confirm failed here too", "repository", request.Repository, "error", err)
+	// Without a majority the submit can only become provisional, and its replay adds nothing if the first has landed.
+	fenceErr := s.rewriteMarkers(ctx, request.getSubmitFence())
+	if fenceErr != nil && (ctx.Err() != nil || s.getStatus().HasQuorum) {
 		return nil, unknown
 	}
-	return messages, nil
+	s.logger.Warn("running a submit that the leader did not confirm", "repository", request.Repository, "leader", leader.Name)
+	messages, err := s.runSubmit(ctx, request, push, options, true)
+	// A submit that has landed adds nothing, so a conflict proves that it has not. Other errors may precede that check.
+	if code := api.GetCode(err); err == nil || fenceErr == nil && code != "" && code.GetHTTPStatus() == http.StatusConflict {
+		return messages, err
+	}
+	s.logger.Warn("a submit that the leader did not confirm failed here too", "repository", request.Repository, "error", err)
+	return nil, unknown
 }
 
 func (s *Service) spoolPack(name string, pack io.Reader) (*gitstore.Spool, error) {
@@ -122,7 +128,7 @@ func refuseIncompletePack(cause error) error {
 	return api.Refusef(api.CodeInvalid, "The pack did not arrive whole: %v.", cause)
 }
 
-func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall bool) (submitReply, error) {
+func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall, isRepeatable bool) (submitReply, error) {
 	forwarded := forwardedSubmit{
 		Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options, MayDecline: isSmall,
 	}
@@ -130,13 +136,24 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 		// After an error the leader asks the stores itself.
 		forwarded.Uploads, _ = s.objects.ConfirmRecentUploads(request.Repository, request.Caller.Name)
 	}
+	if isRepeatable {
+		version, err := s.readSubmitFence(request)
+		if err != nil {
+			return submitReply{}, err
+		}
+		forwarded.FenceVersion = &version
+	}
 	header, err := json.Marshal(forwarded)
 	if err != nil {
 		return submitReply{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.cancelWhenUnreachable(ctx, cancel, leader.Name)
+	pack := &progressReader{Reader: push.Pack}
+	go func() {
+		s.waitForStalledLeader(ctx, leader.Name, pack, isRepeatable)
+		cancel()
+	}()
 	send := s.network.Do
 	if isSmall {
 		send = s.network.DoUrgent
@@ -147,7 +164,7 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 			return submitReply{IsDeclined: true}, nil
 		}
 	}
-	response, err := send(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), push.Pack))
+	response, err := send(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), pack))
 	if err != nil {
 		return submitReply{}, err
 	}
@@ -158,18 +175,6 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 	var reply submitReply
 	err = json.NewDecoder(response.Body).Decode(&reply)
 	return reply, err
-}
-
-// cancelWhenUnreachable ends a forwarded submit that a partition would leave waiting.
-func (s *Service) cancelWhenUnreachable(ctx context.Context, cancel context.CancelFunc, name string) {
-	const interval = 250 * time.Millisecond
-	isReachable := func(member consensus.MemberStatus) bool { return member.Name == name && member.IsReachable }
-	for slices.ContainsFunc(s.getStatus().Members, isReachable) {
-		if !timing.Sleep(ctx, interval) {
-			return
-		}
-	}
-	cancel()
 }
 
 // hasSpaceForSubmits reports whether this replica should run other offices' submits to repository.
@@ -196,7 +201,7 @@ func (s *Service) newSubmitHandler() http.Handler {
 			_ = json.NewEncoder(writer).Encode(submitReply{IsDeclined: true}) // After a lost reply, the caller runs it too.
 			return
 		}
-		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
+		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller, submitFenceVersion: forwarded.FenceVersion}
 		request.openAnswers().addConfirmation(forwarded.Uploads.GCEpoch, forwarded.Uploads.Objects, nil)
 		push := Push{Commands: []gitproto.Command{forwarded.Command}, Pack: io.MultiReader(decoder.Buffered(), httpRequest.Body)}
 		ctx := s.budget.OpenAccount(httpRequest.Context(), request.Caller.Name, forwardedSubmitTimeout)
@@ -206,6 +211,9 @@ func (s *Service) newSubmitHandler() http.Handler {
 			reply.Messages, err = s.runSubmit(ctx, request, push, options, false)
 			return err
 		})
+		if errors.Is(err, errSubmitFenced) {
+			reply.IsDeclined, err = true, nil
+		}
 		if diskspace.IsFull(err) {
 			s.submitDiskFullAt.Store(new(time.Now()))
 		}

@@ -27,6 +27,9 @@ func (r RepositoryKeys) LastCancellation(user, scope string) Key[LastRelease] {
 // UserFence is in the read set of each grant to user. Rewriting it makes those in flight conflict.
 func (r RepositoryKeys) UserFence(user string) Key[Marker] { return r.epoch("fence", user) }
 
+// SubmitFence is in the read set of each submit by user that a replica has forwarded to the leader.
+func (r RepositoryKeys) SubmitFence(user string) Key[Marker] { return r.epoch("submit-fence", user) }
+
 // ReplicaFence is in the read set of each grant that replica evaluates, in any repository.
 func ReplicaFence(replica string) Key[Marker] { return RepositoryKeys("").epoch(replica) }
 
