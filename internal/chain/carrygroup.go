@@ -22,11 +22,21 @@ func (p *carryPlanner) requireGroupVersions(key filekey.Key, revision oid.ID, re
 		if member == key {
 			continue
 		}
+		file, err := p.getFile(member)
+		if err != nil {
+			return err
+		}
+		_, wasRequired := p.origins[member]
+		previousIndex := file.index
 		isUnmergeable, err := p.requireVersion(member, revision, carryOrigin{ReasonSidecar, requestIndex})
 		if err != nil {
 			return err
 		}
-		if isUnmergeable && p.files[member].index != OffChain {
+		// A file that a move has raised so far keeps that reason.
+		if !wasRequired && file.index == previousIndex {
+			delete(p.origins, member)
+		}
+		if isUnmergeable && file.index != OffChain {
 			p.groups.joinSets(member, key)
 		}
 	}

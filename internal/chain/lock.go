@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -20,7 +21,17 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 	if err != nil || check.IsMergeable || keys[0] != check.File.Key {
 		return check, err
 	}
+	scope, err := r.getExistingScope(query.Scope)
+	if err != nil {
+		return LockCheck{}, err
+	}
+	commits := slices.Compact([]oid.ID{scope.TrunkTip, query.Tip, cmp.Or(query.Base, query.Tip)})
 	for _, key := range keys[1:] {
+		if isUntouched, err := r.isUntouched(FileID{scope.Name, key}, commits); err != nil {
+			return LockCheck{}, err
+		} else if isUntouched {
+			continue
+		}
 		query.Path = check.Record.Path + string(key[len(check.File.Key):])
 		sidecar, chain, err := r.checkHead(query, key)
 		if err != nil {
@@ -31,6 +42,17 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		}
 	}
 	return check, nil
+}
+
+// isUntouched reports whether file has no record, and one version at all of commits. That holds for nearly every key
+// that a sidecar can have, and needs no attributes.
+func (r *Rules) isUntouched(file FileID, commits []oid.ID) (bool, error) {
+	_, hasRecord, err := r.Ledger.GetRecord(file)
+	if err != nil || hasRecord || len(commits) == 1 {
+		return !hasRecord, err
+	}
+	versions, err := r.readSnapshots(commits, file.Key)
+	return err == nil && !slices.ContainsFunc(versions, func(at snapshot) bool { return !at.hasSameContent(versions[0]) }), err
 }
 
 // CheckFile is CheckLock for the chain of query.Path alone.

@@ -42,30 +42,20 @@ func TestAdviceForAClashOfSpellingsMakesTheBranchPushable(t *testing.T) {
 	studio.expectPushed("main", docks, "docks v1")
 }
 
-func TestSyncAdvisesACommitOfAnUncommittedSidecar(t *testing.T) {
-	t.Parallel()
-	for name, versions := range map[string]struct{ changedWord, expected string }{
-		"merge":    {"seven", strings.NewReplacer("one", "alice", "seven", "bob").Replace(seededNotes)},
-		"conflict": {"one", strings.Replace(seededNotes, "one", "bob", 1)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			studio := newStudio(t)
-			alice := studio.join("alice", "a")
-			alice.CommitFile(harborMeta, seededNotes)
-			alice.RunGit("push")
-			bob := studio.join("bob", "b")
-			alice.RunGit("switch", "-c", "props")
-			alice.CommitFile(harborMeta, strings.Replace(seededNotes, "one", "alice", 1))
-			alice.edit(harbor, "harbor v1")
-			bob.WriteFile(harborMeta, strings.Replace(seededNotes, versions.changedWord, "bob", 1))
+func TestSyncAdvisesARescueOfAnUncommittedSidecar(t *testing.T) {
+	studio, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(1, 1024)
+	alice.edit(harbor, "harbor v2")
+	bob.writeSettings(0, 32)
 
-			bob.runCure(bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor))
+	refusal := bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor)
 
-			bob.expectFile(harbor, "harbor v1")
-			bob.expectFile(harborMeta, versions.expected)
-			studio.expectLocks(harbor + ":bob")
-		})
-	}
+	require.Contains(t, refusal, "git causal rescue "+harborMeta)
+	bob.runCure(bob.runCure(refusal))
+	bob.expectFile(harbor, "harbor v2")
+	bob.expectFile(harborMeta, formatSettings(harborGUID, 1, 1024))
+	studio.expectLocks(harbor + ":bob")
 }
 
 func TestStatusFindsANameThatWindowsRejects(t *testing.T) {

@@ -38,8 +38,6 @@ func TestCarryBringsSidecarsAndReferencedFiles(t *testing.T) {
 	alice.WriteFile("Props/Rope.uasset", "rope v0")
 	alice.WriteFile(docks, "docks v1 with Rope")
 	alice.runCausal("submit", "-m", "Add a rope")
-	bob.CommitFile(harborMeta, seededNotes+"bob\n")
-	bob.RunGit("push")
 
 	bob.runCausal("lock", "--sync", harbor, docks)
 	bob.expectFile("Props/Rope.uasset", "rope v0")
@@ -51,7 +49,7 @@ func TestCarryBringsSidecarsAndReferencedFiles(t *testing.T) {
 	bob.runCausal("submit", "-m", "Edit the harbor")
 	carol := studio.join("carol", "c")
 	for path, content := range map[string]string{
-		harbor: "harbor v3", harborMeta: "alice\n" + seededNotes + "bob\n", crate: "crate v0", notes: seededNotes,
+		harbor: "harbor v3", harborMeta: "alice\n" + seededNotes, crate: "crate v0", notes: seededNotes,
 		"Props/Lamp.uasset": "lamp v0", "Props/Lamp.uasset.meta": "guid", docks: "docks v0",
 	} {
 		carol.expectFile(path, content)
@@ -60,7 +58,7 @@ func TestCarryBringsSidecarsAndReferencedFiles(t *testing.T) {
 	carol.expectAbsent("Scripts/lamp.cs")
 }
 
-func TestSidecarIsTakenAgainButNeverOverwritten(t *testing.T) {
+func TestSidecarIsTakenAgainWithEachEditOfItsAsset(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	alice.CommitFile(harborMeta, "scale 1\n")
@@ -77,15 +75,7 @@ func TestSidecarIsTakenAgainButNeverOverwritten(t *testing.T) {
 		bob.expectFile(harborMeta, fmt.Sprintf("scale %d\n", version))
 		bob.runCausal("submit", "--land")
 	}
-	bob.CommitFile(harborMeta, "bob's scale\n")
-	bob.RunGit("push")
-	editBoth(4)
-
-	output := bob.runCausal("lock", "--sync", harbor)
-
-	bob.expectFile(harbor, "harbor v4")
-	bob.expectFile(harborMeta, "bob's scale\n")
-	require.Contains(t, bob.runCure(output), "+scale 4")
+	studio.expectPushed("main", harborMeta, "scale 3\n")
 }
 
 func TestCarryBringsAnUnmergeableSidecar(t *testing.T) {

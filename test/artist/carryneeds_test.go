@@ -145,11 +145,11 @@ func TestSidecarOfTheBranchFollowsACarriedMove(t *testing.T) {
 	alice := studio.join("alice", "a")
 	alice.submitFiles(map[string]string{docks + ".meta": formatMeta(lampGUID, seededNotes)})
 	bob := studio.join("bob", "b")
-	bob.submitFiles(map[string]string{docks + ".meta": formatMeta(lampGUID, seededNotes+"bob\n")})
+	bob.edit(docks+".meta", formatMeta(lampGUID, seededNotes+"bob\n"))
 	alice.RunGit("switch", "-c", "props")
-	alice.runCausal("lock", docks)
+	alice.runCausal("lock", "--sync", docks)
 	alice.submitFiles(map[string]string{
-		docks: "", docks + ".meta": "", pier: "docks v1", pier + ".meta": formatMeta(lampGUID, "alice\n"+seededNotes),
+		docks: "", docks + ".meta": "", pier: "docks v1", pier + ".meta": formatMeta(lampGUID, "alice\n"+seededNotes+"bob\n"),
 	})
 
 	bob.runCausal("lock", "--take", docks)
@@ -159,14 +159,14 @@ func TestSidecarOfTheBranchFollowsACarriedMove(t *testing.T) {
 }
 
 func TestEveryCommandTakesAFileWithItsSidecars(t *testing.T) {
-	const cache = harbor + ".cache"
+	const cache = harbor + ".import"
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	alice.submitFiles(map[string]string{cache: "cache\x00v0", harborMeta: "scale 1\n"})
 	alice.RunGit("switch", "-c", "props")
 
 	alice.runCausal("lock", harbor)
-	studio.expectLocks(harbor+":alice", cache+":alice")
+	studio.expectLocks(harbor + ":alice")
 	alice.runCausal("unlock", harbor)
 	studio.expectLocks()
 

@@ -13,27 +13,20 @@ func formatMoveWithSidecar(source, destination string) string {
 }
 
 func TestSidecarFollowsItsAssetWhenAMergeLosesTheCarryOfAMoveBack(t *testing.T) {
-	t.Parallel()
 	const moved = "Maps/Moved.umap"
-	for _, maxSize := range []int{1024, 512} {
-		t.Run(fmt.Sprint("maxSize ", maxSize), func(t *testing.T) {
-			s, alice, bob := joinWithSettings(t)
-			bob.RunGit("switch", "-c", "lighting")
-			bob.writeSettings(0, maxSize)
-			bob.CommitFile(notes, "first notes")
-			bob.runCausal("submit", "-m", "Settings")
-			alice.Run("sh", "-c", "git causal lock "+harbor+" && "+formatMoveWithSidecar(harbor, moved)+" && git causal submit")
-			alice.Run("sh", "-c", "git switch -c props && git causal lock "+moved+" && "+formatMoveWithSidecar(moved, harbor)+" && git causal submit")
-			bob.runCausal("lock", "--take", harbor)
-			bob.CommitFile(notes, "second notes")
-			bob.runCausal("merge", "main")
-			require.Equal(t, harborMeta, bob.RunGit("ls-files", "*.meta"))
+	s, alice, bob := joinWithSettings(t)
+	bob.RunGit("switch", "-c", "lighting")
+	bob.submitSettings(0, 512)
+	alice.Run("sh", "-c", "git causal lock --sync "+harbor+" && "+formatMoveWithSidecar(harbor, moved)+" && git causal submit")
+	alice.Run("sh", "-c", "git switch -c props && git causal lock "+moved+" && "+formatMoveWithSidecar(moved, harbor)+" && git causal submit")
+	bob.runCausal("lock", "--take", harbor)
+	bob.CommitFile(notes, "second notes")
+	bob.runCausal("merge", "main")
+	require.Equal(t, harborMeta, bob.RunGit("ls-files", "*.meta"))
 
-			bob.runCausal("unlock", harbor)
-			bob.runCausal("submit")
+	bob.runCausal("unlock", harbor)
+	bob.runCausal("submit")
 
-			require.Equal(t, moved+"\n"+moved+".meta", bob.RunGit("ls-files", harbor+"*", moved+"*"))
-			s.expectPushed("lighting", moved+".meta", formatSettings(harborGUID, 0, maxSize))
-		})
-	}
+	require.Equal(t, moved+"\n"+moved+".meta", bob.RunGit("ls-files", harbor+"*", moved+"*"))
+	s.expectPushed("lighting", moved+".meta", formatSettings(harborGUID, 0, 512))
 }

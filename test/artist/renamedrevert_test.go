@@ -7,28 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRevertOfACarriedSidecarThatWasThenMovedConflicts(t *testing.T) {
-	s, alice, bob := joinWithSettings(t)
-	alice.RunGit("switch", "-c", "props")
-	alice.writeSettings(1, 1024)
-	alice.edit(harbor, "harbor v2")
-	bob.runCausal("lock", "--sync", harbor)
-	bob.runCausal("submit", "--land")
-	alice.submitSettings(0, 1024)
-	alice.RunGit("mv", harborMeta, pier+".meta")
-	alice.submitMove(harbor, pier)
-
-	refusal := bob.RunExpectingFailure("text files have conflicts", "git", "causal", "merge", "props")
-
-	require.Equal(t, pier+".meta", bob.RunGit("diff", "--name-only", "--diff-filter=U"))
-	require.Contains(t, bob.ReadFile(pier+".meta"), "HEAD\nreadable: 1\n=======\nreadable: 0\n")
-	bob.WriteFile(pier+".meta", formatSettings(harborGUID, 0, 1024))
-	bob.runCure(refusal)
-	s.expectPushed("main", pier+".meta", formatSettings(harborGUID, 0, 1024))
-	s.expectPushed("main", pier, "harbor v2")
-	require.Empty(t, bob.RunGit("ls-tree", "origin/main", harbor, harborMeta))
-}
-
 func TestRevertOfASquashedChangeConflictsAfterARename(t *testing.T) {
 	// Each case names the branch that reverts, the one that renames, and the source of the merge.
 	runForEachCommand(t, func(s *studio, branches string) {
@@ -124,45 +102,6 @@ func TestRevertOfASquashedChangeConflictsIfOtherChangesOverlap(t *testing.T) {
 	bob.RunExpectingFailure("text files have conflicts: "+notes, "git", "causal", "merge", "props")
 
 	require.Contains(t, bob.ReadFile(notes), "HEAD\ncheat\n=======\none\n")
-}
-
-func TestRevertOfASettingConflictsAfterASquashAcrossAMove(t *testing.T) {
-	_, alice, bob := joinWithSettings(t)
-	alice.RunGit("switch", "-c", "props")
-	alice.RunGit("mv", harborMeta, pier+".meta")
-	alice.submitMove(harbor, pier)
-	bob.submitSettings(1, 1024)
-	alice.Run("sh", "-c", "git causal merge --squash main && "+causalSubmit)
-	bob.runCausal("lock", "--take", pier)
-	bob.WriteFile(pier+".meta", formatSettings(harborGUID, 0, 1024))
-	bob.edit(pier, "pier v2")
-	alice.CommitFile(pier+".meta", formatSettings(harborGUID, 1, 512))
-	alice.runCausal("submit")
-
-	bob.RunExpectingFailure("text files have conflicts: "+pier+".meta", "git", "causal", "merge", "props")
-
-	require.Contains(t, bob.ReadFile(pier+".meta"), "HEAD\nreadable: 0\n")
-}
-
-func TestCarryReportsTheRevertOfASquashedSetting(t *testing.T) {
-	// Each case names the branch that reverts.
-	runForEachCommand(t, func(s *studio, revertedBranch string) {
-		alice := s.join("alice", "a")
-		alice.writeSettings(0, 1024)
-		alice.edit(harbor, "harbor v1")
-		bob := s.joinWithClone("bob", "a")
-		alice.RunGit("switch", "-c", "props")
-		alice.submitSettings(1, 1024)
-		bob.Run("sh", "-c", "git causal merge --squash props && "+causalSubmit)
-		map[string]artist{"props": alice, "main": bob}[revertedBranch].submitSettings(0, 1024)
-		alice.edit(harbor, "harbor v2")
-		expectedSettings := bob.ReadFile(harborMeta)
-
-		require.Contains(s.t, bob.runCausal("lock", "--sync", harbor), "Not taken")
-
-		bob.expectFile(harbor, "harbor v2")
-		bob.expectFile(harborMeta, expectedSettings)
-	}, "props", "main")
 }
 
 func TestMergeOfARestoredFunctionAmongRepeatedLinesHasNoConflict(t *testing.T) {

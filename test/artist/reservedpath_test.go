@@ -29,8 +29,7 @@ func TestLockOfAShellGlobLeavesANewTextFileMergeable(t *testing.T) {
 	studio.expectLocks(harbor+":alice", docks+":alice", crate+":alice", newAsset+":alice")
 }
 
-// A lock would make the sidecar unmergeable, and a carry would then move its asset without it.
-func TestAbsentSidecarNeedsNoLock(t *testing.T) {
+func TestSidecarOfAMovedAssetGetsNoLockOfItsOwn(t *testing.T) {
 	const first, second = "Maps/First.umap", "Maps/Second.umap"
 	s, alice, bob := joinWithSettings(t)
 	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && "+formatMoveWithSidecar(harbor, first)+" && git causal submit")
@@ -39,8 +38,7 @@ func TestAbsentSidecarNeedsNoLock(t *testing.T) {
 
 	require.NotContains(t, bob.runCausal("status"), "NOT safe")
 	bob.runCausal("submit")
-	bob.RunExpectingFailure("lockable", "git", "causal", "lock", first+".meta")
-	alice.runCausal("lock", "--take", first)
+	alice.runCausal("lock", "--take", first+".meta")
 
 	s.expectLocks(first+":alice", second+":alice")
 	require.Equal(t, second+".meta", alice.RunGit("ls-files", "*.meta"))

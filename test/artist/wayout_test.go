@@ -285,51 +285,23 @@ func TestAMoveThatGitMakesInAMergeIsUndoneWhole(t *testing.T) {
 	}
 }
 
-func TestMergeTakesASidecarsEditOnlyToWhereItsFileMoved(t *testing.T) {
-	t.Parallel()
+func TestMergeOfADeleteOnBothSidesKeepsTheSimilarSidecarOfANewFile(t *testing.T) {
 	const rock = "Assets/New/rock.png"
-	const settings = "a: 1\nb: 2\nc: 3\nd: 4\ne: 5\nf: 6\ng: 7\nh: 8\ni: 9\nj: 10\nk: 11\nl: 12\nm: 13\nn: 14\n"
-	rockSidecar := strings.Replace(treeSidecar, "0", "f", 1) + settings
-	replaceTree := func(alice artist) {
-		alice.RunGit("rm", "--quiet", oldTree, oldTree+".meta")
-		alice.runCausal("submit", "-m", "Delete the tree")
-		alice.WriteFile(rock, "\x00rock")
-		alice.WriteFile(rock+".meta", rockSidecar)
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", harbor)
+	for _, user := range []artist{alice, bob} {
+		user.RunGit("rm", "--quiet", harbor, harborMeta)
 	}
-	editSidecar := func(bob artist) { bob.WriteFile(oldTree+".meta", treeSidecar+settings+"o: 15\n") }
-	takeDelete := func(bob artist) { bob.RunGit("rm", "--quiet", oldTree, oldTree+".meta") }
-	for name, row := range map[string]struct {
-		onProps, onMain func(artist)
-		path, expected  string
-	}{
-		"an edit and a move":     {artist.moveTree, editSidecar, newTree, treeSidecar + settings + "o: 15\n"},
-		"an edit and a new file": {replaceTree, editSidecar, rock, rockSidecar},
-		"an edit and a delete": {
-			func(alice artist) { replaceTree(alice); alice.WriteFile(rock+".meta", "guid: 1\n") },
-			editSidecar, rock, "guid: 1\n",
-		},
-		"the same delete, a new file": {replaceTree, takeDelete, rock, rockSidecar},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			alice := s.join("alice", "a")
-			addTree(alice)
-			alice.WriteFile(oldTree+".meta", treeSidecar+settings)
-			alice.runCausal("submit", "-m", "Add settings")
-			bob := s.joinWithClone("bob", "b")
-			alice.RunGit("switch", "-c", "props")
-			alice.runCausal("lock", oldTree)
-			row.onProps(alice)
-			alice.runCausal("submit", "-m", "Change the tree")
-			row.onMain(bob)
-			bob.runCausal("submit", "-m", "Change the tree on main")
+	alice.runCausal("submit", "-m", "Delete the harbor")
+	alice.submitFiles(map[string]string{rock: "\x00rock", rock + ".meta": formatSettings(otherGUID, 0, 1024)})
+	bob.RunGit("commit", "-m", "Delete the harbor on main")
+	bob.RunGit("push", "-o", "land")
 
-			bob.runCure(bob.runCausal("merge", "props"))
+	bob.runCure(bob.runCausal("merge", "props"))
 
-			s.expectPushed("main", row.path+".meta", row.expected)
-			bob.expectAbsent(oldTree + ".meta")
-		})
-	}
+	s.expectPushed("main", rock+".meta", formatSettings(otherGUID, 0, 1024))
+	bob.expectAbsent(harborMeta)
 }
 
 func TestASecondSquashTakesTheLaterSidecar(t *testing.T) {

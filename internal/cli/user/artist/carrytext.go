@@ -210,7 +210,8 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 	}
 	for _, file := range files {
 		// The base link of a file that the trunk lacks is no delete. A sidecar goes with its asset, which is asked about.
-		if file.Link.Index > 0 && file.Reason != api.CarrySidecar && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
+		_, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(file.Link.Path))
+		if file.Link.Index > 0 && !isSidecar && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
 			return describeDelete(file.Link.Path, &file.Link), &file.Link
 		}
 	}

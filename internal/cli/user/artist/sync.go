@@ -227,13 +227,14 @@ func (l localCarries) listRetakenPaths(job *lockJob) []string {
 	return paths
 }
 
-// refuseStrandedEdits refuses if a sync would replace a local edit of a file in behind.
+// refuseStrandedEdits refuses if a sync would replace a local edit in the group of a file in behind.
 func (s *Session) refuseStrandedEdits(ctx context.Context, local localCarries, behind []*api.Refusal) error {
 	var changedPaths []string
 	for _, file := range behind {
-		key := filekey.FromPath(file.Path)
-		if local.changes.getChange(file.Path) != ChangeNone && !local.isOnlyCarried(key) {
-			changedPaths = append(changedPaths, file.Path)
+		for _, key := range filekey.ListGroupKeys(filekey.FromPath(file.Path)) {
+			if changed := local.changes[key]; local.changes.getChange(changed.path) != ChangeNone && !local.isOnlyCarried(key) {
+				changedPaths = append(changedPaths, changed.path)
+			}
 		}
 	}
 	if len(changedPaths) == 0 {
