@@ -303,11 +303,10 @@ func TestResentProvisionalSubmitAddsNothingWhenItsReplicaReturns(t *testing.T) {
 	bob.RunGit("push")
 
 	studio.cluster.Heal()
-	testcluster.WaitUntil(
-		t,
-		"the replay",
-		func() bool { return bob.RunGit("ls-remote", "origin", "refs/replayed/*") != "" },
-	)
+	testcluster.WaitUntil(t, "the replay", func() bool {
+		_, isStale, err := studio.NewClient("alice", "c").ListMissingRevisions(t.Context(), nil)
+		return err == nil && !isStale
+	})
 	studio.expectPushed("main", notes, seededNotes)
 	require.NotContains(t, alice.runCausal("status"), "diverged")
 }

@@ -16,7 +16,7 @@ func (a artist) submitUnpushedWork(output string, paths ...string) {
 	for _, path := range paths {
 		a.runCausal("lock", path)
 	}
-	a.runCure(output)
+	a.runCure(output[strings.Index(output, "unpushed work"):])
 }
 
 func TestResendOnAMovedBranchLeavesTheSameCommitsAsUnpushedWork(t *testing.T) {

@@ -147,15 +147,17 @@ func TestResendListsTheRetractAndTheForcedPushOfAnAmendedEdit(t *testing.T) {
 		alice.RunGit("push", "--force", "-o", "unlock")
 		amended := alice.GetRevision("HEAD")
 		restore()
+		alice.runCausal("status")
 
 		cures := listCures(alice.runCausal("resend"))
 
 		require.Equal(t, []string{draft, amended}, []string{s.getTip("props"), alice.GetRevision("HEAD")})
+		require.Len(t, cures, 3)
+		alice.Run("sh", "-c", cures[0])
+		alice.RunExpectingFailure("without holding its lock", "sh", "-c", cures[1])
+		alice.Run("sh", "-c", cures[2])
 		alice.runCausal("lock", harbor)
-		require.Len(t, cures, 2)
-		for _, command := range cures {
-			alice.Run("sh", "-c", command)
-		}
+		alice.runCausal("submit")
 		require.Equal(t, amended, s.getTip("props"))
 		alice.expectNothingToResend()
 	})

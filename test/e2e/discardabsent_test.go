@@ -89,7 +89,6 @@ func TestTrunkWithALostTipTakesPushesAfterARecoveryDiscardsIt(t *testing.T) {
 
 	// The clone that has the commits turns up late.
 	require.Contains(t, w.alice.RunGit("causal", "resend"), "unpushed work on main")
-	w.alice.RunGit("causal", "lock", newPath)
 	w.alice.RunGit("causal", "submit")
 	bob.RunGit("pull")
 	require.Equal(t, "last lost draft", bob.ReadFile(mapPath))

@@ -18,11 +18,10 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	if err := requireCurrent(isStale, err); err != nil {
 		return err
 	}
-	unrecorded, err := c.listUnrecordedPushes(ctx)
+	updates, err := c.addUnrecordedPushes(ctx)
 	if err != nil {
 		return err
 	}
-	updates := slices.Concat(unrecorded, c.record.Updates)
 	var queries []api.BranchRevision
 	for index, update := range updates {
 		updates[index].AfterSequence = resend.Compare(epochs, update).AfterSequence
@@ -33,25 +32,19 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var lost []lockview.RefUpdate
 	for index, update := range updates {
 		// A fast-forward that the branch has again, or has had since, needs nothing.
 		isUndone := !update.IsFastForward() && resend.Compare(epochs, update).IsUndone
-		if !update.IsSettled && (isUndone || isMissing[queries[index]]) {
-			update.IsLost = true
-			lost = append(lost, update)
-		}
+		updates[index].IsLost = update.IsLost || (!update.IsSettled && (isUndone || isMissing[queries[index]]))
 	}
+	updates = slices.DeleteFunc(updates, func(update lockview.RefUpdate) bool {
+		return !update.IsLost && !slices.ContainsFunc(c.record.Updates, update.IsSame)
+	})
 	return c.updateRecord(func(record *lockview.PushRecord) {
-		for index, update := range record.Updates {
-			if lostIndex := slices.IndexFunc(lost, update.IsSame); lostIndex >= 0 {
-				record.Updates[index] = lost[lostIndex]
-			}
-		}
-		// An earlier, kept push of a reflog can supersede no lost one, so only the lost ones are stored.
-		record.Updates = slices.Concat(slices.DeleteFunc(lost, func(update lockview.RefUpdate) bool {
-			return !slices.ContainsFunc(unrecorded, update.IsSame)
-		}), record.Updates)
+		// Another process may have recorded a push meanwhile.
+		record.Updates = append(updates, slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool {
+			return slices.ContainsFunc(updates, update.IsSame)
+		})...)
 	})
 }
 
@@ -64,23 +57,23 @@ func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
 	return api.BranchRevision{Ref: update.Ref, Revision: update.RemovedTip.String(), IsRemoval: true, AfterSequence: max(update.AfterSequence, 1) - 1}
 }
 
-// listUnrecordedPushes returns the pushes that only Git's reflogs have, as those before setup, oldest first for each branch.
-func (c *refCheck) listUnrecordedPushes(ctx context.Context) ([]lockview.RefUpdate, error) {
-	isRecorded := map[branchCommit]bool{}
-	for _, update := range c.record.Updates {
-		isRecorded[branchCommit{update.Ref, update.NewTip}] = true
-	}
-	var updates []lockview.RefUpdate
+// addUnrecordedPushes returns the recorded updates with the pushes that only Git's reflogs have, such as
+// those before setup. The updates of each branch are in the order of its reflog.
+func (c *refCheck) addUnrecordedPushes(ctx context.Context) ([]lockview.RefUpdate, error) {
+	updates := slices.Clone(c.record.Updates)
 	graph, now := newCommitGraph(ctx, c.workingCopy), time.Now()
 	for _, branch := range c.listCheckedBranches() {
-		oldTip := oid.Zero
+		oldTip, nextIndex := oid.Zero, 0
 		for _, entry := range slices.Backward(c.reflogs[branch]) {
 			update := lockview.RefUpdate{Ref: api.BranchRefPrefix + branch, OldTip: oldTip, HasOldTip: true, NewTip: entry.Tip, Time: now}
-			if entry.IsPush && !isRecorded[branchCommit{update.Ref, entry.Tip}] {
+			isSamePush := func(other lockview.RefUpdate) bool { return other.Ref == update.Ref && other.NewTip == entry.Tip }
+			if offset := slices.IndexFunc(updates[nextIndex:], isSamePush); offset >= 0 {
+				nextIndex += offset + 1
+			} else if entry.IsPush && entry.Tip != oldTip {
 				if graph.FindMergeBase(oldTip, entry.Tip) != oldTip {
 					update.RemovedTip = oldTip
 				}
-				updates = append(updates, update)
+				updates, nextIndex = slices.Insert(updates, nextIndex, update), nextIndex+1
 			}
 			oldTip = entry.Tip
 		}

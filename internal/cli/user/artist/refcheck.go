@@ -194,7 +194,20 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.Kept
 	if err != nil {
 		return nil, err
 	}
-	for _, work := range c.listNewestTips(candidates) {
+	graph := newCommitGraph(ctx, c.workingCopy)
+	var current []workcopy.KeptRef
+	for _, candidate := range candidates {
+		if c.isRemovedByClone(candidate, graph) {
+			candidate.Kind = workcopy.KeptArchived
+			commitsByRef[candidate.GetName()] = candidate.Commit
+		} else {
+			current = append(current, candidate)
+		}
+	}
+	if graph.err != nil {
+		return nil, graph.err
+	}
+	for _, work := range c.listNewestTips(current) {
 		isNeeded, err := c.isWorkNeeded(ctx, work)
 		if err != nil {
 			return nil, err
@@ -208,6 +221,14 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.Kept
 		commitsByRef[work.GetName()] = work.Commit
 	}
 	return missing, workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef)
+}
+
+// isRemovedByClone reports whether a recorded forced update or deletion has taken ref.Commit off its branch, and no lost push has put it back.
+func (c *refCheck) isRemovedByClone(ref workcopy.KeptRef, graph *commitGraph) bool {
+	return !c.lostPushes[branchCommit{ref.Branch, ref.Commit}].IsLost && slices.ContainsFunc(c.record.Updates, func(update lockview.RefUpdate) bool {
+		return update.Ref == api.BranchRefPrefix+ref.Branch &&
+			graph.FindMergeBase(ref.Commit, update.RemovedTip) == ref.Commit && graph.FindMergeBase(ref.Commit, update.NewTip) != ref.Commit
+	})
 }
 
 // listNewestTips returns the candidates that no other candidate of their branch contains.
@@ -237,7 +258,7 @@ func (c *refCheck) isWorkNeeded(ctx context.Context, work missingWork) (bool, er
 	isLostPush := func(commit oid.ID) bool { return c.lostPushes[branchCommit{work.Branch, commit}].IsLost }
 	if isLostPush(work.Commit) || slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
 		return slices.ContainsFunc(commit.Parents, isLostPush) || slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool {
-			return ref.Branch == work.Branch && ref.Commit == commit.ID
+			return ref.Kind == workcopy.KeptProvisional && ref.Branch == work.Branch && ref.Commit == commit.ID
 		})
 	}) {
 		return true, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -44,10 +45,12 @@ type resender struct {
 	serverTips map[string]oid.ID
 	// obstacles has, by branch, why its last push was not repeated, if that is not another tip.
 	obstacles map[string]string
+	// manualTips has, by branch, the tip that a listed command pushes.
+	manualTips map[string]oid.ID
 }
 
 func (r *resender) addRemaining(format string, arguments ...any) {
-	r.result.Remaining = append(r.result.Remaining, fmt.Sprintf(format, arguments...))
+	r.result.Remaining = append(r.result.Remaining, strings.Split(fmt.Sprintf(format, arguments...), "\n")...)
 }
 
 // Resend repeats the clone's lost fast-forwards exactly, each only on the tip that it replaced the first time. It publishes
@@ -55,7 +58,7 @@ func (r *resender) addRemaining(format string, arguments ...any) {
 func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
 	r := &resender{
 		Session: s, options: options, result: ResendResult{Repeated: []RepeatedPush{}, Remaining: []string{}},
-		serverTips: map[string]oid.ID{}, obstacles: map[string]string{},
+		serverTips: map[string]oid.ID{}, obstacles: map[string]string{}, manualTips: map[string]oid.ID{},
 	}
 	s.hasCheckedMissingWork = true
 	err := r.run(ctx)
@@ -127,12 +130,13 @@ func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) erro
 	if err != nil {
 		return err
 	}
+	// A push may start from another branch's commits, which their authors may have sent again.
+	r.followReplica()
+	if err := r.workingCopy.FetchTrackedBranches(ctx); err != nil {
+		return err
+	}
 	updates := slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
 	for _, work := range missing {
-		// A push may start from another branch's commits, which their authors may have sent again.
-		if _, err := r.fetchServerTip(ctx, work.Branch); err != nil {
-			return err
-		}
 		// Of two tips of one branch, a forced update has removed one, and no record says which.
 		isOnlyTip := !slices.ContainsFunc(missing, func(other missingWork) bool { return other.Branch == work.Branch && other.Commit != work.Commit })
 		if isOnlyTip && (work.Kind == workcopy.KeptProvisional || r.options.IncludesOthers) {

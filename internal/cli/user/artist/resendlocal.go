@@ -67,7 +67,7 @@ func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
 	if err != nil {
 		return err
 	}
-	if hasKeptWork {
+	if hasKeptWork && r.manualTips[work.Branch] != work.Commit {
 		err = r.describeKeptWork(ctx, work, carrier, archivedRef, len(omitted) > 0)
 	}
 	if foreign := selectNonMerges(omitted); r.options.Discards {
@@ -81,6 +81,9 @@ func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
 
 // describeKeptWork tells the user how to publish the commits of work that were not sent. carrier is the local branch that has them, or "".
 func (r *resender) describeKeptWork(ctx context.Context, work missingWork, carrier, archivedRef string, hasOmitted bool) error {
+	if _, hasManualStep := r.manualTips[work.Branch]; hasManualStep {
+		r.obstacles[work.Branch] = "it builds on the lost write above, which must be repeated first"
+	}
 	summary := fmt.Sprintf("Your push to %s was not repeated, because %s.", explain.FormatName(work.Branch),
 		cmp.Or(r.obstacles[work.Branch], "the branch is not where that push found it"))
 	if carrier == "" {

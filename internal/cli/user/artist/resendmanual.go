@@ -85,13 +85,24 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []lockview.RefUp
 		summary = strings.Replace(summary, "push", "forced push", 1)
 	}
 	graph := newCommitGraph(ctx, r.workingCopy)
-	switch resend.FindManualStep(updates, tip, graph) {
+	step := resend.FindManualStep(updates, tip, graph)
+	if step == resend.StepPush || step == resend.StepReplace {
+		r.manualTips[last.GetBranch()] = last.NewTip
+	}
+	switch step {
 	case resend.StepNone:
 	case resend.StepPush:
 		r.addRemaining("%s. To repeat it:  %s", summary, shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, refspec}))
 	case resend.StepReplace:
-		r.addRemaining("%s, which is at %.12s again. Unless someone has put that back on purpose:  %s", summary, tip,
-			shellescape.QuoteCommand([]string{"git", "push", "--force-with-lease=" + last.Ref + ":" + tip.String(), r.workingCopy.Remote, refspec}))
+		formatCommand := func(newTip oid.ID) string {
+			lease := "--force-with-lease=" + last.Ref + ":" + tip.String()
+			return shellescape.QuoteCommand([]string{"git", "push", lease, r.workingCopy.Remote, formatID(newTip) + ":" + last.Ref})
+		}
+		r.addRemaining("%s, which is at %.12s again. Unless someone has put that back on purpose:  %s", summary, tip, formatCommand(last.NewTip))
+		// A branch that has a retracted version of a file cannot lock it.
+		if base := graph.FindMergeBase(tip, last.NewTip); last.IsBranch() && !base.IsZero() && base != last.NewTip {
+			r.addRemaining("If that needs a lock that you cannot get, only remove the old commits, and then lock and submit:  %s", formatCommand(base))
+		}
 	case resend.StepReview:
 		r.addRemaining("%s, which is at %.12s now. A repetition would remove newer work too, so check it and revert what is not needed.", summary, tip)
 	}

@@ -9,6 +9,12 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// FetchTrackedBranches updates the remote-tracking refs of the remote's own refspecs.
+func (c *Copy) FetchTrackedBranches(ctx context.Context) error {
+	return c.withProgress().Run(ctx, "fetch", c.getProgressOption(), "--no-tags", "--no-prune", "--no-write-fetch-head",
+		"--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
+}
+
 // ListIntroducedPointerFiles returns the versions that the unpushed ancestors of tip add.
 func (c *Copy) ListIntroducedPointerFiles(ctx context.Context, tip oid.ID) ([]PointerFile, error) {
 	files, err := listCommittedFiles(ctx, c.Git, tip.String(), "--not", "--remotes="+c.Remote)

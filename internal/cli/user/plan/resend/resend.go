@@ -61,7 +61,9 @@ func IsSuperseded(update lockview.RefUpdate, laterUpdates []lockview.RefUpdate, 
 		case later.Ref != update.Ref:
 			return false
 		case update.IsFastForward():
-			return !later.RemovedTip.IsZero() && !isAncestor(history, update.NewTip, later.NewTip)
+			// A removed tip that the clone never fetched may have had the push.
+			isUnknown := !later.RemovedTip.IsZero() && !isAncestor(history, later.RemovedTip, later.RemovedTip)
+			return (isUnknown || isAncestor(history, update.NewTip, later.RemovedTip)) && !isAncestor(history, update.NewTip, later.NewTip)
 		case update.RemovedTip.IsZero():
 			return true
 		default:

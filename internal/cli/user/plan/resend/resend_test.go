@@ -105,6 +105,8 @@ func TestUpdateIsSupersededByALaterOneThatUndoesIt(t *testing.T) {
 		"push, then a push":                   {push, buildFastForward(second, third), false},
 		"push, then its removal":              {push, removal, true},
 		"push, then a later push's removal":   {push, buildReplacement(branchRef, third, second), false},
+		"push, then another commit's removal": {push, buildReplacement(branchRef, sibling, first), false},
+		"push, then an unknown tip's removal": {push, buildReplacement(branchRef, unfetched, none), true},
 		"push, then a deletion":               {push, buildReplacement(branchRef, second, none), true},
 		"push, then another ref's deletion":   {push, buildReplacement(tagRef, second, none), false},
 		"removal, then the commit again":      {removal, buildFastForward(first, third), true},
