@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRestoreOfAnAmbiguousMoveRequiresOverwrite(t *testing.T) {
+func TestRestoreOfAnAmbiguousMoveAsksAboutItsSource(t *testing.T) {
 	studio := newStudio(t)
 	bob := studio.join("bob", "b")
 	destinations := []string{"East/" + path.Base(crate), "West/" + path.Base(crate)}
@@ -25,12 +25,12 @@ func TestRestoreOfAnAmbiguousMoveRequiresOverwrite(t *testing.T) {
 	revision := rescued.Revision
 
 	for _, destination := range destinations {
-		require.Contains(t, bob.expectRefusal(exitRefused, "restore", revision, destination), "--overwrite")
+		require.Contains(t, bob.expectRefusal(exitRefused, "restore", revision, destination), "the same asset as "+crate)
 	}
 	studio.expectLocks()
 	bob.expectChanges()
 
-	bob.runCure(bob.expectRefusal(exitRefused, "restore", revision, destinations[1]))
+	bob.overwriteDestination(bob.expectRefusal(exitRefused, "restore", revision, destinations[1]), crate, "--overwrite")
 	bob.runCausal("submit", "-m", "Restore my crate")
 	studio.expectPushed("main", crate, "content of "+destinations[1])
 }

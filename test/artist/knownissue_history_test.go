@@ -187,25 +187,3 @@ func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "missing on remote")
 }
-
-func TestKnownIssueRestoreRefusesARetractedNewFileThatIsNotMarkedLockable(t *testing.T) {
-	const logo = "Art/logo.tga"
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.CommitFile("Art/.gitattributes", "*.tga filter=lfs diff=lfs merge=lfs -text\n")
-	alice.runCausal("submit")
-	alice.RunGit("switch", "-c", "feature")
-	revision := alice.CommitFile(logo, "logo v1")
-	alice.runCausal("submit")
-	alice.runCausal("retract", logo)
-	alice.RunGit("switch", "main")
-
-	output, err := alice.TryRun("git", "causal", "restore", revision, logo)
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "is mergeable")
-	alice.RunGit("checkout", revision, "--", logo)
-	alice.runCausal("lock", logo)
-	alice.runCausal("submit", "-m", "Put the logo back")
-	s.expectPushed("main", logo, "logo v1")
-}

@@ -2,6 +2,7 @@ package artist_test
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +20,21 @@ func (a artist) rescueAll() string {
 	return result.Revision
 }
 
+// chooseDestination returns the command with --to that refusal prints for path.
+func (a artist) chooseDestination(refusal, path string) string {
+	a.t.Helper()
+	cures := listCures(refusal)
+	index := slices.IndexFunc(cures, func(command string) bool { return strings.Contains(command+" ", " --to "+path+" ") })
+	require.GreaterOrEqual(a.t, index, 0, "the refusal does not offer %s:\n%s", path, refusal)
+	return cures[index]
+}
+
+// overwriteDestination follows the offer of path in refusal, requires a question that contains replacedEdit, and confirms it.
+func (a artist) overwriteDestination(refusal, path, replacedEdit string) {
+	a.t.Helper()
+	a.runCure(a.RunExpectingFailure(replacedEdit, "sh", "-c", a.chooseDestination(refusal, path)))
+}
+
 func TestRestoreOfARescuedMoveNamesTheEditAndLeavesOneCopy(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -33,16 +49,82 @@ func TestRestoreOfARescuedMoveNamesTheEditAndLeavesOneCopy(t *testing.T) {
 	revision := bob.rescueAll()
 
 	for _, path := range []string{pier, docks} {
-		refusal := bob.expectRefusal(exitRefused, "restore", revision, path)
-		testcluster.RequireContainsAll(t, refusal, mainTip+" by alice", "--overwrite")
+		require.Contains(t, bob.expectRefusal(exitRefused, "restore", revision, path), "the same asset as "+docks)
 	}
 	studio.expectLocks()
 	bob.expectChanges()
 
-	bob.runCure(bob.expectRefusal(exitRefused, "restore", revision, pier))
+	bob.overwriteDestination(bob.expectRefusal(exitRefused, "restore", revision, pier), docks, mainTip+" by alice")
 	bob.runCausal("submit", "-m", "Restore my docks")
 	studio.expectChangedPaths(mainTip, docks, docks+".meta")
 	studio.expectPushed("main", docks, "bob's docks")
+}
+
+func TestRestoreOfBothEndsOfARetractedMoveTakesItWhole(t *testing.T) {
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")
+	mainTip := alice.submitFiles(map[string]string{docks + ".meta": meta})
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", docks)
+	revision := alice.submitFiles(map[string]string{docks: "", docks + ".meta": "", pier: "docks v1", pier + ".meta": meta})
+	alice.runCausal("retract", docks)
+	alice.RunGit("switch", "main")
+
+	cures := listCures(alice.expectRefusal(exitRefused, "restore", revision, pier+".meta"))
+	alice.expectChanges()
+	alice.Run("sh", "-c", cures[len(cures)-1])
+
+	alice.runCausal("submit", "-m", "Move the docks after all")
+	studio.expectChangedPaths(mainTip, docks, docks+".meta", pier, pier+".meta")
+	alice.expectAbsent(docks)
+	alice.expectFile(pier+".meta", meta)
+}
+
+func TestRestoreAsksBeforeItReplacesALaterEditOfTheSidecar(t *testing.T) {
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "scale: 1\n")
+	revision := alice.submitFiles(map[string]string{docks + ".meta": meta})
+	mainTip := alice.edit(docks+".meta", formatMeta(lampGUID, "scale: 2\n"))
+
+	refusal := alice.expectRefusal(exitRefused, "restore", revision, docks)
+
+	testcluster.RequireContainsAll(t, refusal, docks+".meta lacks 1 later edit", mainTip+" by alice")
+	alice.runCure(refusal)
+	alice.expectFile(docks+".meta", meta)
+}
+
+func TestRestoreAsksAboutAFileThatHasItsGUIDWithoutAMove(t *testing.T) {
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")
+	revision := alice.submitFiles(map[string]string{docks + ".meta": meta})
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", docks + ".meta": ""})
+	alice.submitFiles(map[string]string{pier: "docks v1", pier + ".meta": meta})
+
+	refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, docks)
+
+	alice.expectChanges()
+	alice.overwriteDestination(refusal, pier, "by alice")
+	alice.expectFile(pier, "docks v0")
+	alice.expectAbsent(docks)
+}
+
+func TestRestoreOfARetractedNewFileThatIsNotMarkedLockable(t *testing.T) {
+	const logo = "Art/logo.tga"
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile("Art/.gitattributes", "*.tga filter=lfs diff=lfs merge=lfs -text\n")
+	alice.runCausal("submit")
+	alice.RunGit("switch", "-c", "feature")
+	revision := alice.CommitFile(logo, "logo v1")
+	alice.runCausal("submit")
+	alice.runCausal("retract", logo)
+	alice.RunGit("switch", "main")
+
+	alice.runCausal("restore", revision, logo)
+
+	alice.runCausal("submit", "-m", "Put the logo back")
+	s.expectPushed("main", logo, "logo v1")
 }
 
 func TestRestoreFollowsAnotherUsersMoveWithoutAQuestion(t *testing.T) {
@@ -127,8 +209,7 @@ func TestRestoreOfAStashedVersionNamesTheEditThatItLacks(t *testing.T) {
 
 	refusal := bob.expectRefusal(exitRefused, "restore", bob.rescueAll(), docks)
 
-	require.Contains(t, refusal, "by alice")
-	bob.runCure(refusal)
+	bob.overwriteDestination(refusal, pier, "by alice")
 	bob.runCausal("submit", "-m", "Restore my docks")
 	studio.expectChangedPaths(mainTip, pier)
 }
@@ -178,7 +259,7 @@ func TestRestoreAsksBeforeItReplacesAnEditAfterAMoveThatPrecedesTheScope(t *test
 	refusal := alice.expectRefusal(exitRefused, "restore", original, docks)
 
 	alice.expectFile(pier, "docks v1")
-	alice.runCure(refusal)
+	alice.overwriteDestination(refusal, pier, "1 later edit")
 	alice.expectFile(pier, "docks v0")
 }
 
@@ -229,7 +310,7 @@ func TestRestoreOfAPushedVersionFromAConflictBringsItsSidecar(t *testing.T) {
 	alice.expectFile(pier+".meta", meta)
 }
 
-func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) {
+func TestRestoreAsksAboutTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) {
 	const first, second, third = "Old/Lamp.uasset", "Old/Light.uasset", "New/Light.uasset"
 	studio := newStudio(t)
 	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")
@@ -246,14 +327,14 @@ func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) 
 	revision := alice.rescueAll()
 	alice.RunGit("revert", "--abort")
 
-	alice.runCure(alice.expectRefusal(exitRefused, "restore", revision, "New/Lamp.uasset"))
+	alice.overwriteDestination(alice.expectRefusal(exitRefused, "restore", revision, "New/Lamp.uasset"), third, "by alice")
 
 	alice.runCausal("submit", "-m", "Restore the lamp")
 	studio.expectChangedPaths(mainTip, third)
 	studio.expectPushed("main", third, "lamp v0")
 }
 
-func TestRestoreFollowsAnAssetThatWasDeletedAndPutBack(t *testing.T) {
+func TestRestoreAsksAboutAMoveThatFollowsADelete(t *testing.T) {
 	t.Parallel()
 	meta := formatMeta(lampGUID, "")
 	for name, test := range map[string]struct{ meta, recreatedContent, expectedPath string }{
@@ -281,15 +362,17 @@ func TestRestoreFollowsAnAssetThatWasDeletedAndPutBack(t *testing.T) {
 			submitAssets(map[string]string{docks: test.recreatedContent})
 			submitAssets(map[string]string{docks: "", pier: test.recreatedContent})
 
+			refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, docks)
+
+			require.Contains(t, refusal, "may be the same asset as "+pier)
+			alice.expectChanges()
 			if test.expectedPath == docks {
-				refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, docks)
-				require.Contains(t, refusal, "may be the same asset as "+pier)
-				alice.Run("sh", "-c", listCures(refusal)[1])
+				alice.Run("sh", "-c", alice.chooseDestination(refusal, docks))
 				alice.expectFile(pier, test.recreatedContent)
 			} else {
-				alice.runCausal("restore", "--overwrite", revision, docks)
+				alice.overwriteDestination(refusal, pier, "by alice")
+				alice.expectAbsent(docks)
 			}
-
 			alice.expectFile(test.expectedPath, "docks v1")
 		})
 	}
@@ -302,7 +385,9 @@ func TestRestoreAsksBeforeItReplacesTheHeadAtTheEndOfAnUnpushedMove(t *testing.T
 	bob.RunGit("mv", "--force", docks, crate)
 	bob.RunGit("commit", "-m", "Move the docks over the crate")
 
-	require.Contains(t, bob.expectRefusal(exitRefused, "restore", mainTip, docks), mainTip+" by alice")
+	refusal := bob.expectRefusal(exitRefused, "restore", mainTip, docks)
+
+	bob.RunExpectingFailure(mainTip+" by alice", "sh", "-c", bob.chooseDestination(refusal, crate))
 }
 
 func TestRestoreOfASquashOfRetractedMovesLeavesOneCopy(t *testing.T) {
@@ -322,14 +407,15 @@ func TestRestoreOfASquashOfRetractedMovesLeavesOneCopy(t *testing.T) {
 	bob.RunGit("commit", "-m", "Squash the moves")
 	bob.RunGit("switch", "main")
 
-	require.Contains(t, bob.runCausal("restore", "squash", pier, quay), "Restored "+docks+" from "+quay)
+	refusal := bob.expectRefusal(exitRefused, "restore", "squash", pier, quay)
 
+	bob.overwriteDestination(refusal, docks, "1 later edit")
 	studio.expectLocks(docks + ":bob")
 	require.Equal(t, docks, strings.TrimSpace(bob.RunGit("diff", "--name-only", "HEAD")))
 	require.Empty(t, bob.RunGit("ls-files", "--others"))
 }
 
-func TestRestoreFollowsARetractedMoveThatAnUnpushedCommitHas(t *testing.T) {
+func TestRestoreAsksAboutARetractedMoveThatAnUnpushedCommitHas(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
 	alice.RunGit("switch", "-c", "props")
@@ -342,13 +428,14 @@ func TestRestoreFollowsARetractedMoveThatAnUnpushedCommitHas(t *testing.T) {
 	bob.RunGit("merge", "origin/props^")
 	alice.runCausal("retract", "--branch", "props")
 
-	require.Contains(t, bob.runCausal("restore", revision, pier), "Restored "+pier+" from revision")
+	refusal := bob.expectRefusal(exitRefused, "restore", revision, pier)
 
+	require.Contains(t, bob.Run("sh", "-c", bob.chooseDestination(refusal, pier)), "Restored "+pier+" from revision")
 	require.Equal(t, pier, strings.TrimSpace(bob.RunGit("diff", "--name-only", "HEAD")))
 	require.Empty(t, bob.RunGit("ls-files", "--others"))
 }
 
-func TestRestoreOfARevertWithAnAmbiguousSourceFollowsTheChainOfItsContent(t *testing.T) {
+func TestRestoreOfARevertWithAnAmbiguousSourceAsksForTheDestination(t *testing.T) {
 	const movedPath, unrelatedPath = "Props/Docks.umap", "Harbor/Docks.umap"
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -360,7 +447,7 @@ func TestRestoreOfARevertWithAnAmbiguousSourceFollowsTheChainOfItsContent(t *tes
 	alice.RunGit("commit", "-m", "Revert both commits")
 	alice.RunGit("switch", "main")
 
-	alice.runCure(alice.expectRefusal(exitRefused, "restore", "revert", docks))
+	alice.overwriteDestination(alice.expectRefusal(exitRefused, "restore", "revert", docks), movedPath, "by alice")
 
 	alice.expectFile(movedPath, "docks v0")
 	alice.expectFile(unrelatedPath, "other asset")

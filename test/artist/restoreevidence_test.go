@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRestoreAcrossAnAmbiguousMoveAsksAboutTheOtherDestination(t *testing.T) {
+func TestRestoreAcrossAnAmbiguousMoveAsksAboutEachDestination(t *testing.T) {
 	const oldLamp, firstLamp, secondLamp = "Old/Lamp.uasset", "First/Lamp.uasset", "Second/Lamp.uasset"
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -16,7 +16,7 @@ func TestRestoreAcrossAnAmbiguousMoveAsksAboutTheOtherDestination(t *testing.T) 
 
 	refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, oldLamp)
 
-	require.Contains(t, refusal, "would go to "+secondLamp+", but may be the same asset as "+firstLamp)
+	require.Contains(t, refusal, "may be the same asset as "+firstLamp+" and "+secondLamp)
 	alice.Run("sh", "-c", listCures(refusal)[0]+" --overwrite")
 	alice.expectFile(firstLamp, "lamp v0")
 	alice.expectFile(secondLamp, "other asset")
@@ -80,7 +80,7 @@ func TestRestoreOfARedirectorThatAMergeRelocatedKeepsItsTarget(t *testing.T) {
 	bob.runCausal("restore", "merged", newSign)
 
 	bob.expectFile(propSign, "sign v1")
-	bob.expectChanges()
+	bob.expectFile(newSign, buildRedirector("/Game/Props/Board"))
 }
 
 func TestRestoreOfAnEditOfTheHeadIgnoresARetractedMoveToItsPath(t *testing.T) {

@@ -25,7 +25,8 @@ func TestRestoreOfAStashConflictKeepsTheAssetThatReplacedIt(t *testing.T) {
 	cures := listCures(bob.runCausal("rescue", harbor))
 	bob.RunGit("stash", "drop")
 
-	bob.Run("sh", "-c", cures[len(cures)-1])
+	refusal := bob.RunExpectingFailure("the same asset as "+movedPath, "sh", "-c", cures[len(cures)-1])
+	bob.Run("sh", "-c", bob.chooseDestination(refusal, harbor))
 
 	require.Equal(t, docksContent, bob.ReadFile(movedPath))
 	require.Equal(t, "harbor by bob", bob.ReadFile(harbor))

@@ -18,7 +18,8 @@ func (a *application) newRestoreCommand() *cobra.Command {
 The result is an uncommitted change. git causal log lists a file's revisions.
 
 If that version lacks a later edit, the command names the edit and needs --overwrite.
-If another file may be the same asset, it names that file and needs --to.`,
+It follows only a live move with one destination. If another file may be the same
+asset, it names that file and needs --to.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	command.RunE = withResult(a, renderRestore,

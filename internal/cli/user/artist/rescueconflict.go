@@ -86,7 +86,7 @@ func (s *Session) rescueInPlace(
 			return err
 		}
 	}
-	if saved, err = s.commitConflictVersions(ctx, saved, rescue.saved); err != nil {
+	if saved, err = s.commitEntries(ctx, saved, rescue.saved, conflictRescueSubject); err != nil {
 		return err
 	}
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {

@@ -1,14 +1,10 @@
 package artist
 
 import (
-	"cmp"
 	"context"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/dustin/go-humanize/english"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -75,33 +71,33 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 	if err != nil {
 		return result, err
 	}
-	tracer := assetTracer{session: s, scope: branch.Scope}
+	reader := versionReader{session: s, scope: branch.Scope}
 	revisionName, err := s.expandLoggedRevision(ctx, branch.Scope, options)
 	if err != nil {
 		return result, err
 	}
-	tracer.revision, err = s.resolveRestoredRevision(ctx, revisionName)
+	reader.revision, err = s.resolveRestoredRevision(ctx, revisionName)
 	if err != nil {
 		return result, err
 	}
-	result.Revision = tracer.revision.String()
-	paths, err := s.parseRestoredPaths(options.Paths, tracer.revision)
+	result.Revision = reader.revision.String()
+	paths, err := s.parseRestoredPaths(options.Paths, reader.revision)
 	if err != nil {
 		return result, err
 	}
-	tracer.destination, err = s.parseRestoreDestination(options.Destination, len(paths))
+	destination, err := s.parseRestoreDestination(options.Destination, len(paths))
 	if err != nil {
 		return result, err
 	}
 	// Only the lock stops the chains from growing, so the plan is repeated until it is made under the lock.
 	var lockedPaths []string
 	for range maxAttempts {
-		plan, err := s.planRestore(ctx, tracer, paths, options)
+		plan, err := reader.planRestore(ctx, paths, destination, lockedPaths, options)
 		if err != nil {
 			return result, err
 		}
 		if slices.Equal(plan.listPaths(), lockedPaths) {
-			result.Files, err = s.applyRestore(ctx, plan, options.Overwrite)
+			result.Files, err = s.applyRestore(ctx, plan)
 			return result, err
 		}
 		lockedPaths = plan.listPaths()
@@ -113,7 +109,6 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 			return result, err
 		}
 		result.Locks = locked.Locks
-		tracer.lockedPaths = append(tracer.lockedPaths, lockedPaths...)
 	}
 	return result, refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
 }
@@ -131,7 +126,7 @@ func (s *Session) expandLoggedRevision(ctx context.Context, scope string, option
 	}
 	paths, err := s.parseRestoredPaths(options.Paths, s.workingCopy.Head)
 	for _, filePath := range paths {
-		links, err := assetTracer{session: s, scope: scope}.listLinks(ctx, filePath)
+		links, err := versionReader{session: s, scope: scope}.listLinks(ctx, filePath)
 		if err != nil {
 			return "", err
 		}
@@ -169,23 +164,31 @@ func (s *Session) resolveRestoredRevision(ctx context.Context, name string) (oid
 	return s.fetchBranch(ctx, branch)
 }
 
-// parseRestoredPaths omits the sidecars of the other paths.
+// parseRestoredPaths replaces the sidecar of a file with that file.
 func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]string, error) {
 	selectors, err := s.parseUniqueSelectors(arguments, revision)
 	if err != nil {
 		return nil, err
 	}
-	paths := mapSlice(selectors, func(selector workcopy.Selector) string { return selector.Path })
+	paths := make([]string, len(selectors))
 	for index, selector := range selectors {
 		if !selector.IsSingleFile() {
 			return nil, refuse(CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
 		}
+		owners, err := s.workingCopy.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, s.workingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		if paths[index] = selector.Path; owners[0].Mode.IsBlob() || owners[1].Mode.IsBlob() {
+			paths[index] = filekey.GetGroupPath(selector.Path)
+		}
 	}
+	// The owner of a sidecar that the user names with it need not be in either commit.
 	isNamed := workcopy.MatchFiles(slices.Clone(paths))
-	return slices.DeleteFunc(paths, func(filePath string) bool {
-		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(filePath))
-		return isSidecar && isNamed(string(owner))
-	}), nil
+	return slices.Compact(slices.DeleteFunc(paths, func(filePath string) bool {
+		owner := filekey.GetGroupPath(filePath)
+		return owner != filePath && isNamed(owner)
+	})), nil
 }
 
 // parseRestoreDestination returns "" for an empty argument.
@@ -203,62 +206,20 @@ func (s *Session) parseRestoreDestination(argument string, assetCount int) (stri
 	return paths[0], nil
 }
 
-// restorePlan has one trace for each unmergeable file that a restore writes, sidecars included.
-type restorePlan []assetTrace
-
-func (p restorePlan) listPaths() []string {
-	return mapSlice(p, func(trace assetTrace) string { return trace.path })
-}
-
-// planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or
-// that may copy an asset without options.Destination.
-func (s *Session) planRestore(
-	ctx context.Context, tracer assetTracer, paths []string, options RestoreOptions,
+// planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that
+// may copy an asset without a destination. lockedPaths are the files that the command has locked so far.
+func (r versionReader) planRestore(
+	ctx context.Context, paths []string, destination string, lockedPaths []string, options RestoreOptions,
 ) (restorePlan, error) {
-	var plan restorePlan
-	var namedPaths []string
-	versionPaths := map[filekey.Key]string{}
-	for index, namedCount := 0, len(paths); index < len(paths); index++ {
-		destination := tracer.destination
-		if destination != "" && index >= namedCount {
-			destination += path.Ext(paths[index])
-		}
-		trace, err := tracer.traceAsset(ctx, paths[index], destination)
-		if api.GetCode(err) == api.CodeMergeable && index >= namedCount {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		if err := s.refuseConflictMarkers(ctx, tracer.revision, trace, paths[:namedCount], paths[index]); err != nil {
-			return nil, err
-		}
-		if other, isPlanned := versionPaths[filekey.FromPath(trace.path)]; isPlanned {
-			if other == trace.version.Path || index >= namedCount {
-				continue
-			}
-			return nil, refuse(api.CodeConflict,
-				describePaths([]string{other, trace.version.Path})+" of that revision both belong at "+
-					explain.FormatName(trace.path)+". Nothing was restored.",
-				"Restore the first:  "+explain.FormatRestoreCommand(options.Revision, other),
-				"Or the second:  "+explain.FormatRestoreCommand(options.Revision, trace.version.Path))
-		}
-		versionPaths[filekey.FromPath(trace.path)] = trace.version.Path
-		plan = append(plan, trace)
-		if index < namedCount {
-			namedPaths = append(namedPaths, paths[index])
-		}
-		paths = append(slices.Clip(paths), mapSlice(trace.sidecars, func(file workcopy.File) string { return file.Path })...)
-	}
-	files, _, err := s.listRestoredFiles(ctx, plan, options.Overwrite)
+	plan, err := r.planAssets(ctx, paths, destination, options.Revision)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.readReplacedVersions(ctx, files); err != nil {
+	if _, _, err := r.session.prepareRestoredFiles(ctx, plan); err != nil {
 		return nil, err
 	}
-	if tracer.destination == "" {
-		if err := tracer.refuseSecondCopies(ctx, plan, namedPaths, options); err != nil {
+	if destination == "" {
+		if err := r.refuseSecondCopies(ctx, plan, options, slices.Equal(plan.listPaths(), lockedPaths)); err != nil {
 			return nil, err
 		}
 	}
@@ -268,165 +229,16 @@ func (s *Session) planRestore(
 	return plan, refuseReplacedVersions(plan, options)
 }
 
-// findConflictMarkers returns the path of a sidecar or an off-chain version of trace that has conflict markers, or "".
-func (s *Session) findConflictMarkers(ctx context.Context, revision oid.ID, trace assetTrace) (string, error) {
-	files, err := s.workingCopy.ListSidecars(revision, trace.version.Path)
-	if err != nil || trace.version.IsAbsent() {
-		return "", err
-	}
-	if trace.originCommit != revision {
-		files = slices.Insert(files, 0, trace.version)
-	}
-	for _, file := range files {
-		if hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file); err != nil || hasMarkers {
-			return file.Path, err
-		}
-	}
-	return "", nil
-}
-
-// refuseConflictMarkers refuses a version of tracedPath that is a committed conflict, and names the one before it.
-func (s *Session) refuseConflictMarkers(
-	ctx context.Context, revision oid.ID, trace assetTrace, namedPaths []string, tracedPath string,
-) error {
-	conflictPath, err := s.findConflictMarkers(ctx, revision, trace)
-	if err != nil || conflictPath == "" {
-		return err
-	}
-	lastChange, err := s.workingCopy.FindLastChange(ctx, revision, conflictPath)
+// prepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
+func (s *Session) prepareRestoredFiles(ctx context.Context, plan restorePlan) ([]workcopy.File, workcopy.Inventory, error) {
+	files, err := s.workingCopy.MatchLFSAttributes(ctx, mapSlice(plan.listVersions(), func(file restoredVersion) workcopy.File {
+		return workcopy.File{Path: file.path, Mode: file.version.Mode, ID: file.version.ID}
+	}))
 	if err != nil {
-		return err
+		return nil, workcopy.Inventory{}, err
 	}
-	commit, err := s.workingCopy.ReadCommit(lastChange)
-	if err != nil || len(commit.Parents) == 0 {
-		return err
-	}
-	formatCommand := func(source oid.ID, paths ...string) string {
-		return explain.FormatRestoreCommand(source.String(), mapSlice(paths, s.workingCopy.GetRelativePath)...)
-	}
-	lines := []string{
-		"That version of " + explain.FormatName(conflictPath) + " has conflict markers. Nothing was restored.",
-		"Restore the version before it:  " + formatCommand(commit.Parents[0], trace.version.Path),
-	}
-	otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), workcopy.MatchFiles([]string{tracedPath}))
-	if len(otherPaths) > 0 && len(otherPaths) < len(namedPaths) {
-		lines = append(lines, "Restore the other files:  "+formatCommand(revision, otherPaths...))
-	}
-	return refuse(CodeMergeConflict, lines...)
-}
-
-// describeReplacedVersions names the latest edit that plan replaces, and counts the others. paths have those edits.
-func describeReplacedVersions(plan restorePlan) (lines, paths []string, latest *api.Link) {
-	var authors []string
-	for _, trace := range plan {
-		if links := trace.listReplacedLinks(); len(links) > 0 || trace.replacesLocalEdit {
-			paths = append(paths, trace.path)
-			for index, link := range links {
-				latest, authors = &links[index], append(authors, cmp.Or(link.Author, "an earlier author"))
-			}
-		}
-	}
-	if len(paths) == 0 {
-		return nil, nil, nil
-	}
-	lines = []string{"That version of " + describePaths(paths) + " lacks your unpushed edit."}
-	if latest != nil {
-		editCount := english.Plural(len(authors), "later edit", "")
-		authors = slices.Compact(slices.Sorted(slices.Values(authors)))
-		lines = []string{
-			"That version of " + describePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) + ".",
-			explain.DescribeLink(latest),
-		}
-	}
-	return lines, paths, latest
-}
-
-func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
-	lines, paths, latest := describeReplacedVersions(plan)
-	if len(paths) == 0 {
-		return nil
-	}
-	lines[0] += " Nothing was restored."
-	options.Overwrite = true
-	command := options.formatCommand()
-	refusal := refuse(api.CodeDiscardsEdit, append(lines, "To discard that work, and replace it:  "+command)...)
-	refusal.Path, refusal.MissingLink = paths[0], latest
-	return refusal
-}
-
-// listRestoredFiles returns the entries that plan writes, and the mergeable sidecars that keep their content because
-// they conflict.
-func (s *Session) listRestoredFiles(
-	ctx context.Context, plan restorePlan, overwrites bool,
-) (files []workcopy.File, conflicts []string, err error) {
-	isUnmergeable := workcopy.MatchFiles(plan.listPaths())
-	for _, trace := range plan {
-		files = append(files, workcopy.File{Path: trace.path, Mode: trace.version.Mode, ID: trace.version.ID})
-		sidecars := trace.sidecars
-		if trace.version.IsAbsent() {
-			sidecars, err = s.workingCopy.ListSidecars(s.workingCopy.Head, trace.path)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-		missing, err := s.listFallbackSidecars(ctx, trace)
-		if err != nil {
-			return nil, nil, err
-		}
-		files = append(files, missing...)
-		for _, sidecar := range sidecars {
-			sidecar.Path = trace.path + path.Ext(sidecar.Path)
-			isMerged := true
-			switch {
-			case trace.version.IsAbsent():
-				sidecar = workcopy.File{Path: sidecar.Path}
-			case isUnmergeable(sidecar.Path):
-				continue
-			case !overwrites:
-				sidecar, isMerged, err = s.mergeRestoredSidecar(ctx, trace, sidecar)
-			}
-			if err != nil {
-				return nil, nil, err
-			}
-			files = append(files, sidecar)
-			if !isMerged {
-				conflicts = append(conflicts, sidecar.Path)
-			}
-		}
-	}
-	files, err = s.workingCopy.MatchLFSAttributes(ctx, files)
-	return files, conflicts, err
-}
-
-// listFallbackSidecars returns the fallback sidecars of trace, at their new paths, where HEAD has none of that asset.
-func (s *Session) listFallbackSidecars(ctx context.Context, trace assetTrace) ([]workcopy.File, error) {
-	var missing []workcopy.File
-	for _, sidecar := range trace.fallbackSidecars {
-		sidecar.Path = trace.path + path.Ext(sidecar.Path)
-		current, err := s.workingCopy.LookUpFile(s.workingCopy.Head, sidecar.Path)
-		if err != nil {
-			return nil, err
-		}
-		if current.IsAbsent() || s.workingCopy.ReadGUID(ctx, current) != s.workingCopy.ReadGUID(ctx, sidecar) {
-			missing = append(missing, sidecar)
-		}
-	}
-	return missing, nil
-}
-
-// mergeRestoredSidecar applies the changes that theirs has since the origin to the current sidecar at its path.
-func (s *Session) mergeRestoredSidecar(
-	ctx context.Context, trace assetTrace, theirs workcopy.File,
-) (_ workcopy.File, isMerged bool, _ error) {
-	ours, err := s.workingCopy.LookUpFile(s.workingCopy.Head, theirs.Path)
-	if err != nil || ours.IsAbsent() {
-		return theirs, true, err
-	}
-	ancestor, err := s.workingCopy.LookUpFile(trace.originCommit, trace.originPath+path.Ext(theirs.Path))
-	if err != nil {
-		return theirs, false, err
-	}
-	return s.workingCopy.MergeFile(ctx, ancestor.ID, ours, theirs)
+	replaced, err := s.readReplacedVersions(ctx, files)
+	return files, replaced, err
 }
 
 // readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
@@ -452,12 +264,9 @@ func (s *Session) readReplacedVersions(ctx context.Context, files []workcopy.Fil
 	return inventory, explainObstruction(&blocked)
 }
 
-func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites bool) ([]RestoredFile, error) {
-	files, conflicts, err := s.listRestoredFiles(ctx, plan, overwrites)
-	if err != nil {
-		return nil, err
-	}
-	replaced, err := s.readReplacedVersions(ctx, files)
+// applyRestore reports each asset, and each sidecar that replaces an edit.
+func (s *Session) applyRestore(ctx context.Context, plan restorePlan) ([]RestoredFile, error) {
+	files, replaced, err := s.prepareRestoredFiles(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -467,10 +276,12 @@ func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites
 	if err := s.workingCopy.ConfirmReplacement(replaced); err != nil {
 		return nil, err
 	}
-	if len(conflicts) > 0 {
-		s.notifyInfo("Not restored, because it conflicts with later changes: " + describePaths(conflicts))
+	var restored []RestoredFile
+	isAsset := workcopy.MatchFiles(plan.listPaths())
+	for _, file := range plan.listVersions() {
+		if isAsset(file.path) || len(file.replaced) > 0 {
+			restored = append(restored, RestoredFile{file.path, file.version.Path, file.version.IsAbsent(), file.replaced})
+		}
 	}
-	return mapSlice(plan, func(trace assetTrace) RestoredFile {
-		return RestoredFile{trace.path, trace.version.Path, trace.version.IsAbsent(), trace.listReplacedLinks()}
-	}), nil
+	return restored, nil
 }

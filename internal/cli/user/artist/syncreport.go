@@ -9,7 +9,6 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
-	"causal.example/causal/internal/git/oid"
 )
 
 // reportDroppedCarries names the carried versions of local that a sync has removed, unless plan has taken newer ones.
@@ -86,13 +85,13 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 	}) {
 		return nil
 	}
-	tracer := assetTracer{session: s, scope: job.carriedScope, revision: job.previousTip}
+	reader := versionReader{session: s, scope: job.carriedScope, revision: job.previousTip}
 	for _, change := range differences {
 		if !isReplaced(change.New.Path) || !s.workingCopy.HasAsset(ctx, change.Old) {
 			continue
 		}
-		newPath, err := tracer.findCurrentPath(ctx, change.Old, differences)
-		if isOffline(err) || api.GetCode(err) == api.CodeMergeable {
+		newPath, err := reader.findCurrentPath(ctx, change.Old, differences)
+		if isOffline(err) {
 			continue // The locks are granted, so a missing notice must not fail the command.
 		} else if err != nil {
 			return err
@@ -109,38 +108,39 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 	return nil
 }
 
-// findCurrentPath returns the path that live links give the asset of version, a file of t.revision.
-// differences are those from t.revision to HEAD.
-func (t assetTracer) findCurrentPath(
+// findCurrentPath returns the path to which a sync has moved the asset of version, a file of r.revision.
+// differences are those from r.revision to HEAD.
+func (r versionReader) findCurrentPath(
 	ctx context.Context, version workcopy.File, differences []workcopy.Difference,
 ) (string, error) {
-	chain, _, err := t.session.fetchChain(ctx, t.scope, version.Path)
-	if err != nil || !slices.ContainsFunc(chain.Links, func(link api.Link) bool { return link.Move != nil || link.Void }) {
+	links, err := r.listLinks(ctx, version.Path)
+	if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Move != nil || link.Void }) {
 		return version.Path, err
 	}
-	trace := assetTrace{version: version, isAncestor: map[oid.ID]bool{}, isOwnContent: map[string]bool{}}
-	if err := t.findOrigin(ctx, &trace); err != nil {
+	origin, err := r.findOrigin(ctx, version)
+	if err != nil {
 		return "", err
 	}
-	if err := t.followLinks(ctx, &trace, ""); err != nil {
+	route, err := r.followMoves(ctx, origin)
+	if err != nil {
 		return "", err
 	}
-	file, err := t.session.workingCopy.LookUpFile(t.session.workingCopy.Head, trace.path)
-	if err != nil || !file.IsAbsent() {
-		return trace.path, err
-	}
-	// A carry takes only the moves that it needs, so the asset can be at an intermediate path.
-	for _, change := range differences {
-		if !trace.isOwnContent[formatID(change.New.ID)] {
-			continue
+	// A carry takes only the moves that it needs, so the asset can be at any path of route.
+	candidates := slices.Clone(route.paths)
+	slices.Reverse(candidates)
+	if !route.isIntact {
+		connected, err := r.listConnectedPaths(ctx, origin, route, version.Path)
+		if err != nil {
+			return "", err
 		}
-		links, err := t.listLiveLinks(ctx, change.New.Path)
-		if err != nil || slices.ContainsFunc(links, func(link api.Link) bool {
-			return link.Move != nil && len(link.Move.From) > 0 && trace.isOwnContent[link.Content]
+		candidates = append(candidates, connected...)
+	}
+	for _, candidate := range candidates {
+		if slices.ContainsFunc(differences, func(change workcopy.Difference) bool {
+			return change.New.Path == candidate && r.session.workingCopy.HasAsset(ctx, change.New)
 		}) {
-			return change.New.Path, err
+			return candidate, nil
 		}
 	}
-	// A sync that undoes a retracted move takes none of the later moves.
-	return trace.originPath, nil
+	return version.Path, nil
 }

@@ -2,9 +2,7 @@ package workcopy
 
 import (
 	"context"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/chain"
@@ -72,35 +70,15 @@ func (d Difference) toChange() chain.Change {
 	return change
 }
 
-// FindMovedPath returns the path from which commit moved the asset at path or, with isForward, to which it moved the
-// asset that was there. It returns "" if commit has no such move.
-func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, isForward bool) (string, error) {
-	paths, err := c.listMovedPaths(ctx, commit, path, isForward)
-	if len(paths) == 0 {
-		return "", err
-	}
-	return paths[0], nil
-}
-
-// IsAmbiguousMove reports whether the evidence in commit connects source to several destinations, or destination to
-// several sources.
-func (c *Copy) IsAmbiguousMove(ctx context.Context, commit oid.ID, source, destination string) (bool, error) {
-	destinations, err := c.listMovedPaths(ctx, commit, source, true)
-	if err != nil {
-		return false, err
-	}
-	sources, err := c.listMovedPaths(ctx, commit, destination, false)
-	return len(destinations) > 1 || len(sources) > 1, err
-}
-
-// listMovedPaths returns all the candidates of FindMovedPath.
-func (c *Copy) listMovedPaths(ctx context.Context, commit oid.ID, path string, isForward bool) ([]string, error) {
+// ListMovedPaths returns the paths from which commit moved the asset at path or, with isForward, to which it moved
+// the asset that was there.
+func (c *Copy) ListMovedPaths(ctx context.Context, commit oid.ID, path string, isForward bool) ([]string, error) {
 	key := filekey.FromPath(path)
 	paths, err := c.mapMovedPaths(ctx, commit, isForward, func(other filekey.Key) bool { return other == key })
 	return paths[key], err
 }
 
-// mapMovedPaths is listMovedPaths for each selected file.
+// mapMovedPaths is ListMovedPaths for each selected file.
 func (c *Copy) mapMovedPaths(
 	ctx context.Context, commit oid.ID, isForward bool, isSelected func(filekey.Key) bool,
 ) (map[filekey.Key][]string, error) {
@@ -134,104 +112,12 @@ func (c *Copy) mapMovedPaths(
 	return paths, err
 }
 
-// maxSearchedCommits bounds the diffs of FindEarlierPath and FindBlobSources.
-const maxSearchedCommits = 5000
-
-// FindEarlierPath returns the last path at which an ancestor of commit has its asset at filePath, or "". The evidence
-// is the blob of the sidecar that has a GUID, or else the file name with the blob of the asset.
-// It searches the newest maxSearchedCommits ancestors.
-func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath string) (string, error) {
-	identifier, err := c.LookUpFile(commit, filePath)
-	if err != nil || identifier.IsAbsent() {
-		return "", err
-	}
-	sidecars, err := c.ListSidecars(commit, filePath)
-	if err != nil {
-		return "", err
-	}
-	suffix := ""
-	for _, sidecar := range sidecars {
-		if c.ReadGUID(ctx, sidecar) != "" {
-			identifier, suffix = sidecar, path.Ext(sidecar.Path)
-		}
-	}
-	ancestors, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), commit.String()+"^@", "--")
-	if err != nil {
-		return "", err
-	}
-	output, err := c.Git.WithInput(ancestors+"\n").Read(ctx, "diff-tree", "--stdin", "-r", "--root", "--no-commit-id",
-		"--name-only", "-z", "--find-object="+identifier.ID.String())
-	if err != nil {
-		return "", err
-	}
-	for candidate := range strings.SplitSeq(output, "\x00") {
-		if path.Base(candidate) == path.Base(identifier.Path) || (suffix != "" && path.Ext(candidate) == suffix) {
-			return strings.TrimSuffix(candidate, suffix), nil
-		}
-	}
-	return "", nil
-}
-
-// BlobSource is a commit, and the path at which it has a blob.
-type BlobSource struct {
-	Commit oid.ID
-	Path   string
-}
-
-// FindBlobSources returns, for each of blobs, the oldest commit that has it directly before or after a change. It
-// searches the newest maxSearchedCommits single-parent commits of the local and remote-tracking branches, except those
-// whose message contains excludedText.
-func (c *Copy) FindBlobSources(ctx context.Context, blobs []oid.ID, excludedText string) (map[oid.ID]BlobSource, error) {
-	const maxBlobsPerCommand = 500
-	sources := map[oid.ID]BlobSource{}
-	for batch := range slices.Chunk(blobs, maxBlobsPerCommand) {
-		commits, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), "--reverse",
-			"--min-parents=1", "--max-parents=1", "--fixed-strings", "--invert-grep", "--grep="+excludedText,
-			"--branches", "--remotes", "--")
-		if err != nil {
-			return nil, err
-		}
-		arguments := []string{"diff-tree", "--stdin", "-r", "--no-renames", "--raw", "-z"}
-		for _, blob := range batch {
-			arguments = append(arguments, "--find-object="+blob.String())
-		}
-		output, err := c.Git.WithInput(commits+"\n").Read(ctx, arguments...)
-		if err != nil {
-			return nil, err
-		}
-		if err := c.addBlobSources(sources, batch, gitcli.SplitFields(output)); err != nil {
-			return nil, err
-		}
-	}
-	return sources, nil
-}
-
-// addBlobSources parses fields, which are commit ids, each followed by pairs of a raw diff record and a path.
-func (c *Copy) addBlobSources(sources map[oid.ID]BlobSource, blobs []oid.ID, fields []string) error {
-	// oldAndNewCommits is in the order of the blob ids in ":OLD_MODE NEW_MODE OLD_BLOB NEW_BLOB STATUS".
-	var oldAndNewCommits []oid.ID
-	for index := 0; index+1 < len(fields); index++ {
-		if id, err := oid.Parse(fields[index]); err == nil {
-			commit, err := c.ReadCommit(id)
-			if err != nil {
-				return err
-			}
-			oldAndNewCommits = []oid.ID{commit.Parents[0], id}
-			continue
-		}
-		record := strings.Fields(fields[index])
-		index++
-		for side, commit := range oldAndNewCommits {
-			blob, err := oid.Parse(record[2+side])
-			if err != nil {
-				return err
-			}
-			if _, isFound := sources[blob]; !isFound && slices.Contains(blobs, blob) {
-				sources[blob] = BlobSource{commit, fields[index]}
-			}
-		}
-	}
-	return nil
+// ListPathsNamed returns the paths with the file name name that any commit of a local or remote-tracking branch changes.
+func (c *Copy) ListPathsNamed(ctx context.Context, name string) ([]string, error) {
+	pattern := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`).Replace(name)
+	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
+		"--branches", "--remotes="+c.Remote, "--", ":(top,glob)**/"+pattern)
+	return slices.Compact(slices.Sorted(slices.Values(gitcli.SplitFields(output)))), err
 }
 
 // Moves has the paths of each move of unmergeable files, followed by their changed sidecars.

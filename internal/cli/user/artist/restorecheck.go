@@ -1,0 +1,218 @@
+package artist
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// This file checks that a restore leaves no asset and no GUID at two paths. It lists every path that can have the
+// asset, and chooses none: its only result is a question.
+
+// refuseSecondCopies refuses a plan that writes a version beside a file which may be the same asset.
+// isLocked reports that no further sync changes HEAD.
+func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan, options RestoreOptions, isLocked bool) error {
+	isWritten := workcopy.MatchFiles(plan.listPaths())
+	for _, asset := range plan {
+		if !r.session.workingCopy.HasAsset(ctx, asset.version) {
+			continue
+		}
+		candidates, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
+		if err != nil {
+			return err
+		}
+		guidOwners, err := r.listGUIDOwners(ctx, asset)
+		if err != nil {
+			return err
+		}
+		candidates = append(candidates, guidOwners...)
+		var otherPaths []string
+		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
+			isOccupied, err := r.isOccupied(ctx, candidate, isLocked)
+			if err != nil {
+				return err
+			}
+			if isOccupied {
+				otherPaths = append(otherPaths, candidate)
+			}
+		}
+		if len(otherPaths) > 0 {
+			return r.explainSecondCopy(ctx, plan, asset, otherPaths, options)
+		}
+	}
+	return nil
+}
+
+// listConnectedPaths returns the paths to which moves that route has not followed can have taken the asset of origin:
+// retracted and ambiguous ones, those after a delete, and those that only commits have. target is the version's path.
+func (r versionReader) listConnectedPaths(ctx context.Context, origin versionOrigin, route assetRoute, target string) ([]string, error) {
+	workingCopy := r.session.workingCopy
+	paths, isListed := []string{}, map[filekey.Key]bool{}
+	addPaths := func(added ...string) {
+		for _, filePath := range added {
+			if key := filekey.FromPath(filePath); !isListed[key] {
+				isListed[key], paths = true, append(paths, filePath)
+			}
+		}
+	}
+	addPaths(route.getLastPath(), target)
+	if !route.isIntact {
+		addPaths(origin.sources...)
+	}
+	if origin.isBaseUnknown {
+		namesakes, err := r.listNamesakes(ctx, origin.file.Path)
+		if err != nil {
+			return nil, err
+		}
+		addPaths(namesakes...)
+	}
+	for index := 0; index < min(len(paths), maxTracedSteps); index++ {
+		if index > 0 || !route.isIntact {
+			links, err := r.listLinks(ctx, paths[index])
+			if err != nil {
+				return nil, err
+			}
+			for _, link := range links {
+				if link.Move == nil || index == 0 && link.Index <= route.arrivalIndex {
+					continue
+				}
+				if addPaths(link.Move.To...); link.Void || origin.isBaseUnknown {
+					addPaths(link.Move.From...)
+				}
+			}
+		}
+		// Unpushed moves, and those from before the scope began, have no links.
+		lastChange, destinations, err := r.findDeparture(ctx, workingCopy.Head, paths[index])
+		if err != nil {
+			return nil, err
+		}
+		if len(destinations) == 0 {
+			continue
+		}
+		// A move concerns another asset if it precedes the origin, or if the links have this one in place after it.
+		later := origin.commit
+		current, err := workingCopy.LookUpFile(workingCopy.Head, paths[index])
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 && route.isIntact && workingCopy.HasAsset(ctx, current) {
+			later = workingCopy.SharedBase
+		}
+		isUnrelated, err := workingCopy.IsAncestor(ctx, lastChange, later)
+		if err != nil {
+			return nil, err
+		}
+		if !isUnrelated || origin.isBaseUnknown {
+			addPaths(destinations...)
+		}
+	}
+	return paths, nil
+}
+
+// listNamesakes returns the paths in any branch's history that have the file name of filePath, unless a link has content
+// there. Git can have put the file at filePath by following a renamed directory, which no commit records as a move.
+func (r versionReader) listNamesakes(ctx context.Context, filePath string) ([]string, error) {
+	links, err := r.listLinks(ctx, filePath)
+	if err != nil || slices.ContainsFunc(links, func(link api.Link) bool { return link.Content != "" }) {
+		return nil, err
+	}
+	return r.session.workingCopy.ListPathsNamed(ctx, path.Base(filePath))
+}
+
+// isOccupied reports whether the head of filePath is an asset, or HEAD has one there that no sync will replace.
+func (r versionReader) isOccupied(ctx context.Context, filePath string, isLocked bool) (bool, error) {
+	workingCopy := r.session.workingCopy
+	versions, err := workingCopy.LookUpVersions(filePath, workingCopy.Head, workingCopy.SharedBase)
+	if err != nil {
+		return false, err
+	}
+	links, err := r.listLiveLinks(ctx, filePath)
+	if err != nil {
+		return false, err
+	}
+	head, hasAsset := links[len(links)-1], workingCopy.HasAsset(ctx, versions[0])
+	if head.Content == formatID(versions[0].ID) || hasAsset && (isLocked || versions[0].ID != versions[1].ID) {
+		return hasAsset, nil
+	}
+	isRedirector := isDeparture(head) && !isArrival(head) && evidence.CanBeRedirector(filePath)
+	return head.Content != "" && !isRedirector, nil
+}
+
+// listGUIDOwners returns the files of HEAD that have a GUID which asset brings to its path, and that lack it in the revision.
+func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) (owners []string, _ error) {
+	workingCopy := r.session.workingCopy
+	for _, sidecar := range asset.sidecars {
+		current, err := workingCopy.LookUpFile(workingCopy.Head, sidecar.path)
+		if err != nil {
+			return nil, err
+		}
+		guid := workingCopy.ReadGUID(ctx, sidecar.version)
+		if guid == "" || guid == workingCopy.ReadGUID(ctx, current) {
+			continue
+		}
+		differences, err := workingCopy.Diff(ctx, r.revision, workingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range differences {
+			owner := filekey.GetGroupPath(change.New.Path)
+			isSameKind := path.Ext(change.New.Path) == path.Ext(sidecar.path) && path.Ext(owner) == path.Ext(asset.path)
+			if isSameKind && workingCopy.ReadGUID(ctx, change.New) == guid && workingCopy.ReadGUID(ctx, change.Old) != guid {
+				owners = append(owners, owner)
+			}
+		}
+	}
+	return owners, nil
+}
+
+// explainSecondCopy offers each of otherPaths, and its own path, as the destination of asset.
+func (r versionReader) explainSecondCopy(
+	ctx context.Context, plan restorePlan, asset restoredAsset, otherPaths []string, options RestoreOptions,
+) error {
+	workingCopy := r.session.workingCopy
+	argument := workingCopy.GetRelativePath(asset.version.Path)
+	formatCommand := func(destination string, overwrites bool) string {
+		return RestoreOptions{options.Revision, []string{argument}, overwrites, workingCopy.GetRelativePath(destination)}.formatCommand()
+	}
+	subject := "That version of " + explain.FormatName(asset.version.Path)
+	if asset.path != asset.version.Path {
+		subject += " would go to " + explain.FormatName(asset.path) + ", but"
+	}
+	lines := []string{subject + " may be the same asset as " + describePaths(otherPaths) + ". Nothing was restored."}
+	for _, otherPath := range otherPaths {
+		lines = append(lines, "Restore it there (asks before it replaces an edit):  "+formatCommand(otherPath, false))
+	}
+	if replaced, _, _ := describeReplacedVersions(restorePlan{asset}); len(replaced) > 0 {
+		lines = append(append(lines, replaced...), "Or discard that work, and keep both files:  "+formatCommand(asset.path, true))
+	} else {
+		lines = append(lines, "Or keep both files:  "+formatCommand(asset.path, false))
+	}
+	if len(otherPaths) == 1 && !asset.origin.isBaseUnknown && slices.Contains(asset.origin.sources, otherPaths[0]) {
+		source, err := workingCopy.LookUpFile(r.revision, otherPaths[0])
+		if err != nil {
+			return err
+		}
+		if !workingCopy.HasAsset(ctx, source) {
+			lines = append(lines, "Or move it, as that revision did:  "+
+				explain.FormatRestoreCommand(options.Revision, workingCopy.GetRelativePath(source.Path), argument))
+		}
+	}
+	var otherArguments []string
+	for _, other := range plan {
+		if other.version != asset.version && !other.isMoveSource {
+			otherArguments = append(otherArguments, workingCopy.GetRelativePath(other.version.Path))
+		}
+	}
+	if len(otherArguments) > 0 {
+		lines = append(lines, "Restore the other files:  "+explain.FormatRestoreCommand(options.Revision, otherArguments...))
+	}
+	refusal := refuse(api.CodeConflict, lines...)
+	refusal.Path = asset.path
+	return refusal
+}
