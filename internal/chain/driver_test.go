@@ -33,8 +33,6 @@ type memoryDriver struct {
 	lastPlan *chain.Plan
 	// shortenedCount counts the pushes for which SkipsTrunkChanges saved reads.
 	shortenedCount int
-	// hasMissedRefusal reports that the short check has accepted a push that the full one refused.
-	hasMissedRefusal bool
 }
 
 func runScript(t testing.TB, text string) *memoryDriver {
@@ -306,10 +304,19 @@ func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.O
 	if err != nil {
 		return d.describeRefusal(err)
 	}
+	d.applyRetract(updates)
+	return scenario.Outcome{}
+}
+
+func (d *memoryDriver) applyRetract(updates []chain.FileUpdate) {
+	reuses, err := d.rules.ListRetractedReverts(updates)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.ledger.reuses = append(d.ledger.reuses, reuses...)
 	for _, update := range updates {
 		d.ledger.applyFileUpdate(update)
 	}
-	return scenario.Outcome{}
 }
 
 func (d *memoryDriver) ListLinks(branch, path string) (links []scenario.Link) {

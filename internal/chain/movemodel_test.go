@@ -532,6 +532,7 @@ func (w *moveWalk) retractHead(string) {
 	if err != nil {
 		return
 	}
+	w.applyRetract(updates)
 	revision := updates[0].Links[0].Revision
 	var oldEdits []int
 	for _, content := range w.listContents(w.readParentTree(revision)) {
@@ -539,7 +540,6 @@ func (w *moveWalk) retractHead(string) {
 	}
 	for _, update := range updates {
 		w.trace = append(w.trace, fmt.Sprintf("retract of %s voids %s at %.4s", filePath, update.Record.Path, revision))
-		w.ledger.applyFileUpdate(update)
 		voided := w.versions[w.history.blobs[update.Links[0].Content].Content]
 		w.discardedEdits = append(w.discardedEdits, voided.listEditsNotIn(oldEdits)...)
 		w.deletes = slices.DeleteFunc(w.deletes, func(deleted deliberateDelete) bool {

@@ -16,15 +16,15 @@ import (
 //
 //  1. the merge, fork and the trunk's tip have the same entries, and
 //  2. each parent has the entries of its merge base with fork, and
-//  3. no commit that only the merge or only the trunk's tip has is a link or an anchor of the file.
+//  3. no commit that only the merge or only the trunk's tip has is a link or an anchor of the file, and
+//  4. ListRetractedReverts has not listed the file.
 //
 // By 2 and 3 a parent is at the position of its merge base, and by invariant 4 fork is no
 // lower. By 1 and 3 fork is at the trunk's position, so its content is neither void nor
 // formerly mergeable. Invariant 4 does not cover commits that came from another scope
 // unchecked, so a merge that depends on one gets the full check.
 //
-// A retract can also leave the trunk below a commit in its history. A merge with that
-// commit as its base then gets the trunk's content, as Git chose. The edit stays the head.
+// Nor does it cover a branch that lands at a retracted revert, which condition 4 excludes.
 //
 // For Push.SubmitMerge, fork is the old tip, on any branch. Only condition 3 and the files that the merge changes
 // there are examined. Any other file has the content, links and anchors of fork, so it stays at the position of fork.
@@ -135,6 +135,9 @@ func (s *trunkMergeSearch) collectKeys() error {
 	if err := s.requireShortCheck(s.fork); err != nil {
 		return err
 	}
+	if err := s.addCommitKeys(oid.Zero); err != nil {
+		return err
+	}
 	for _, commit := range []oid.ID{s.step.commit, s.step.scope.TrunkTip} {
 		if err := s.addReusedKeys(commit); err != nil {
 			return err
@@ -184,18 +187,23 @@ func (s *trunkMergeSearch) addReusedKeys(tip oid.ID) error {
 		if err := s.requireShortCheck(commit); err != nil {
 			return err
 		}
-		keys, err := s.listReusedKeys(s.step.scope.Name, commit)
-		if err != nil {
-			return err
-		}
-		for _, key := range keys {
-			s.keys.add(key)
-		}
-		if err := s.spendBudget(len(keys)); err != nil {
+		if err := s.addCommitKeys(commit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addCommitKeys adds the files that have a Reuse at commit. For oid.Zero, that covers condition 4.
+func (s *trunkMergeSearch) addCommitKeys(commit oid.ID) error {
+	keys, err := s.listReusedKeys(s.step.scope.Name, commit)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		s.keys.add(key)
+	}
+	return s.spendBudget(len(keys))
 }
 
 // requireShortCheck returns errNeedsFullCheck unless commit entered the scope checked, with all its Reuses.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 // recordCounter counts the files whose record an evaluation reads.
@@ -68,31 +66,11 @@ func (d *memoryDriver) evaluateBothWays(push chain.Push) (*chain.Plan, error) {
 	if err == nil && shortErr == nil {
 		shortPlan.ChangesUnmergeable = plan.ChangesUnmergeable
 	}
-	isEqual := reflect.DeepEqual(err, shortErr) && reflect.DeepEqual(plan, shortPlan)
-	if !isEqual && !d.hasTrunkBelowItsAncestor() {
+	if !reflect.DeepEqual(err, shortErr) || !reflect.DeepEqual(plan, shortPlan) {
 		require.Equal(d.t, err, shortErr)
 		require.Equal(d.t, plan, shortPlan)
 	}
-	d.hasMissedRefusal = d.hasMissedRefusal || err != nil && shortErr == nil
 	return plan, err
-}
-
-// hasTrunkBelowItsAncestor reports the one state in which the checks may differ: a retract
-// has let a commit into a trunk's history without a live edit that the commit has.
-func (d *memoryDriver) hasTrunkBelowItsAncestor() bool {
-	for file, links := range d.ledger.links {
-		if !slices.ContainsFunc(links, func(link chain.Link) bool { return link.IsVoid }) {
-			continue
-		}
-		tip := d.ledger.scopes[file.Scope].TrunkTip
-		tipPosition, _ := d.rules.GetPosition(file, tip)
-		for ancestor := range d.history.listAncestors(tip) {
-			if position, _ := d.rules.GetPosition(file, ancestor); position > tipPosition {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // mergeWalk is one random history of several files in two scopes, most of whose merges Git would make.
@@ -121,12 +99,31 @@ func TestSkippingTrunkChangesAgreesWithTheFullCheckInRandomHistories(t *testing.
 	}
 }
 
-func TestKnownIssueShortCheckAcceptsAMergeThatTheFullCheckRefusesAfterARetract(t *testing.T) {
-	walk := runMergeWalk(t, 483, map[string]int{})
-	testcluster.FailIfFixed(t, !walk.hasMissedRefusal, "both checks refused the same pushes")
+// The trunk gains the delete and its retracted revert together, so it has the file although its history deletes it.
+func TestShortCheckExaminesAFileWhoseRevertWasRetracted(t *testing.T) {
+	driver := runScript(t, `start
+		fork A B
+		lock alice A f
+		commit A f=-
+		push alice A
+		merge B A
+		commit B b.txt=t
+		push alice B
+		commit A f=v0
+		push alice --unlock A
+		retract alice A f
+		commit main m.txt=t
+		merge main A
+		push alice main
+		merge B main`)
+
+	_, _, err := driver.evaluateCounting(driver.buildPush("alice", []string{"B"}, nil), true)
+
+	require.ErrorAs(t, err, new(*chain.Refusal))
+	runMergeWalk(t, 483, map[string]int{})
 }
 
-func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) *mergeWalk {
+func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) {
 	w := &mergeWalk{
 		memoryDriver: runScript(t, "start g=g0 h=h0 i=i0 j=j0 k=k0 s.txt=s0 t.txt=t0\nfork A B C"),
 		random:       rand.New(rand.NewPCG(seed, 3)), branches: []string{"main", "main", "A", "B", "C"},
@@ -148,7 +145,6 @@ func runMergeWalk(t *testing.T, seed uint64, counts map[string]int) *mergeWalk {
 		w.trunkTips = append(w.trunkTips, w.getTip("main"))
 		chooseElement(w.random, operations)(chooseElement(w.random, w.branches))
 	}
-	return w
 }
 
 func (w *mergeWalk) getTip(branch string) oid.ID { return w.ledger.branches[branch].Tip }

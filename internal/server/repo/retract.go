@@ -244,6 +244,9 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 	if err := r.guardAgainstLanding(updates); err != nil {
 		return nil, err
 	}
+	if err := r.indexReverts(updates); err != nil {
+		return nil, err
+	}
 	for _, update := range updates {
 		r.writeFileUpdate(update)
 	}
@@ -251,6 +254,19 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 		r.auditEdits(edits)
 	}
 	return voided, nil
+}
+
+// indexReverts stores the files of updates that the short merge check must examine from now on.
+func (r retractor) indexReverts(updates []chain.FileUpdate) error {
+	rules, _, err := r.openRules(nil)
+	if err != nil {
+		return err
+	}
+	reuses, err := rules.ListRetractedReverts(updates)
+	for _, reuse := range reuses {
+		r.keys.Reuse(reuse.File.Scope, reuse.Commit, reuse.File.Key).Put(r.txn, reuse.File.Key)
+	}
+	return err
 }
 
 // guardAgainstLanding makes the retract conflict with any push that lands one of the voided links, in either

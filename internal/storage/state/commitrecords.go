@@ -60,7 +60,8 @@ func (t *Txn) DeleteCommitRecords(repository string, isLost func(oid.ID) bool) {
 		}
 	}
 	for key := range t.view.scanRepository(tableReuse, repository) {
-		if isLost(parseTrailingCommit(key[:measureComponents(key, 2)+commitSize])) {
+		// The zero id marks a retracted revert, which belongs to no commit.
+		if commit := parseTrailingCommit(key[:measureComponents(key, 2)+commitSize]); !commit.IsZero() && isLost(commit) {
 			t.write(key, operationDelete, nil)
 		}
 	}
