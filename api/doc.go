@@ -18,7 +18,7 @@ const (
 	RepeatHeader = "Causal-Repeat"
 	// FallbackHeader is "true" on a request whose client has another replica to try. A degraded replica refuses it.
 	FallbackHeader = "Causal-Has-Fallback"
-	// DegradedHeader is "true" on a degraded replica's reply to /healthz.
+	// DegradedHeader is "true" on a degraded replica's replies, that of /healthz too.
 	DegradedHeader = "Causal-Degraded"
 	// StaleHeader is "true" on a reply that a replica without a majority gave
 	// from its local state.

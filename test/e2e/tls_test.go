@@ -23,11 +23,16 @@ import (
 // generateCertificate returns a self-signed certificate for 127.0.0.1 and its key, in PEM form.
 func generateCertificate(t *testing.T, commonName string) (certificate, key string) {
 	t.Helper()
+	return generateCertificateUntil(t, commonName, time.Now().Add(time.Hour))
+}
+
+func generateCertificateUntil(t *testing.T, commonName string, expiry time.Time) (certificate, key string) {
+	t.Helper()
 	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: commonName}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
-		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true,
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: expiry, IsCA: true, BasicConstraintsValid: true,
 	}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	require.NoError(t, err)

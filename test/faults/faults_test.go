@@ -44,12 +44,16 @@ var (
 		(*injector).wipeDisk, (*injector).restoreOldDisk, (*injector).wipeDiskDuringPartition, (*injector).restoreOldDiskDuringPartition,
 		(*injector).crashDuringReplay, (*injector).replaceVoter,
 	}
+	degradations = []func(*injector){
+		(*injector).slowLeaderDisk, (*injector).slowAllDisks, (*injector).hangDisk, (*injector).hangObjectVolume,
+		(*injector).starveReplica, (*injector).fillDisk,
+	}
 )
 
 // injectAll injects each required fault once in a seeded order, and then faults of any kind until -duration has passed.
 func injectAll(required []func(*injector)) func(*injector) {
 	return func(in *injector) {
-		start, all := time.Now(), slices.Concat(crashesAndPartitions, lostDisksAndMembers)
+		start, all := time.Now(), slices.Concat(crashesAndPartitions, lostDisksAndMembers, degradations)
 		inject := func(fault func(*injector)) {
 			in.sleep(300*time.Millisecond, time.Second)
 			fault(in)
@@ -69,6 +73,12 @@ func TestCrashesAndPartitionsUnderCrunch(t *testing.T) {
 	report := runFaults(t, newOptions(t, true), injectAll(crashesAndPartitions))
 	requireOutcomes(t, report, "lock accepted", "lock held", "lock no_quorum", "release accepted", "push accepted", "note provisional", "chain accepted",
 		"queue accepted", "lock queued")
+}
+
+func TestSlowHungAndFullReplicasUnderCrunch(t *testing.T) {
+	t.Parallel()
+	report := runFaults(t, newOptions(t, true), injectAll(degradations))
+	requireOutcomes(t, report, "lock accepted", "lock held", "lock unavailable", "lock no_quorum", "release accepted", "push accepted", "submit accepted")
 }
 
 // Without crunch, garbage collection runs with no grace period. At the end all disks are lost, and a backup is restored.

@@ -30,14 +30,15 @@ var (
 type injector struct {
 	t       *testing.T
 	cluster *testcluster.Cluster
+	disks   testcluster.DiskFaults
 	clients *workload.Workload
 	random  *rand.Rand
 	// spare is the replica that stands in during a membership change.
 	spare *devcluster.Replica
 }
 
-func newInjector(t *testing.T, cluster *testcluster.Cluster, clients *workload.Workload) *injector {
-	return &injector{t: t, cluster: cluster, clients: clients, random: rand.New(rand.NewPCG(*seedFlag, 0))}
+func newInjector(t *testing.T, cluster *testcluster.Cluster, disks testcluster.DiskFaults, clients *workload.Workload) *injector {
+	return &injector{t: t, cluster: cluster, disks: disks, clients: clients, random: rand.New(rand.NewPCG(*seedFlag, 0))}
 }
 
 // recordFault runs during, in which the replicas in isolated cannot reach a majority.

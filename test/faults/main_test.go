@@ -62,6 +62,8 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
 	require.NoError(t, err)
 	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips, Router: router}
+	disks := testcluster.DiskFaults{Directory: t.TempDir()}
+	clusterOptions.GetEnvironment = disks.GetEnvironment
 	if *s3Flag {
 		server := s3test.Start(t)
 		clusterOptions.EditConfig = func(settings *config.Config) { settings.S3 = new(server.NewConfig("office-" + settings.Name)) }
@@ -95,7 +97,7 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 		require.NoError(t, err)
 	}()
 	if clients, isStarted := <-started; isStarted {
-		inject(newInjector(t, cluster, clients))
+		inject(newInjector(t, cluster, disks, clients))
 	}
 	injectErr = nil
 	return

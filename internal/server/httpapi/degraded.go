@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"strings"
-
 	"causal.example/causal/api"
 )
 
@@ -18,8 +16,11 @@ var grantPatterns = map[string]bool{
 // called knows when it arrived and whether its reply did: see journal/bug-forwarded-locks-broke-promises.md.
 func (h *Handler) refuseIfDegraded(call *exchange, row route) error {
 	status := h.config.Node.GetStatus()
-	if status.Degradation.Cause == "" || row.pattern == statusPattern ||
-		!grantPatterns[row.pattern] && !strings.EqualFold(call.request.Header.Get(api.FallbackHeader), "true") {
+	if status.Degradation.Cause == "" {
+		return nil
+	}
+	call.Header().Set(api.DegradedHeader, "true")
+	if row.pattern == statusPattern || !grantPatterns[row.pattern] && call.request.Header.Get(api.FallbackHeader) != "true" {
 		return nil
 	}
 	return api.Refusef(api.CodeUnavailable, "Replica %s is degraded: %s. Nothing was changed."+api.DegradedSuffix,

@@ -47,9 +47,11 @@ func (f Freshness) Describe() string {
 	}
 }
 
-// isOffline reports whether err calls for an answer from the view.
+// isOffline reports whether err calls for an answer from the view. A replica that is overloaded or degraded, or whose
+// certificate has expired, was reached, and the user needs to see that cause.
 func isOffline(err error) bool {
-	return client.IsRetryable(err) && api.GetRetryDelay(err) == 0 && !errors.Is(err, context.Canceled)
+	return client.IsRetryable(err) && api.GetRetryDelay(err) == 0 && !api.IsDegraded(err) && !client.IsCertificateExpired(err) &&
+		!errors.Is(err, context.Canceled)
 }
 
 // localView is the clone's knowledge of one scope: the view, corrected by the ledger.

@@ -124,6 +124,7 @@ func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.R
 	if err != nil {
 		return nil, nil, err
 	}
+	origin.TrackDegradation(workingCopy.CommonDirectory)
 	_ = origin.ReplaceFormerLFSURLs(ctx, workingCopy.Remote) // The next command repeats a write that fails.
 	if origin.HasOwnHelper() {
 		// Another process may be writing the same policy, and holds the configuration's lock.

@@ -6,7 +6,7 @@ import (
 	"causal.example/causal/api"
 )
 
-// epochRecorder is a transport that stores the epoch of each reply that is not stale.
+// epochRecorder is a transport that stores the epoch of each reply that is not stale, and records a degraded replica.
 type epochRecorder struct {
 	http.RoundTripper
 	remote *Remote
@@ -15,6 +15,9 @@ type epochRecorder struct {
 // RoundTrip implements http.RoundTripper.
 func (e epochRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := e.RoundTripper.RoundTrip(request)
+	if err == nil {
+		e.remote.recordDegradation(request, response)
+	}
 	if err != nil || response.Header.Get(api.StaleHeader) == "true" {
 		return response, err
 	}

@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -29,7 +30,8 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		return "", false, err
 	}
 	degradedURL, fallbackURL := "", ""
-	for _, replicaURL := range r.ReplicaURLs {
+	firstIndex := r.getFirstReplicaIndex()
+	for _, replicaURL := range slices.Concat(r.ReplicaURLs[firstIndex:], r.ReplicaURLs[:firstIndex]) {
 		replica, err := client.New(client.Config{
 			ReplicaURLs: []string{replicaURL}, User: credentials.User, Token: credentials.Token,
 			HTTPClient: httpClient, AttemptTimeout: probeTimeout,
@@ -50,7 +52,7 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		if status.HasQuorum || (err != nil && !client.IsRetryable(err) && api.GetCode(err) != api.CodeNotFound) {
 			return replicaURL, status.HasQuorum, nil
 		}
-		if err == nil && fallbackURL == "" {
+		if err == nil && (fallbackURL == "" || replicaURL == r.ReplicaURLs[0]) {
 			fallbackURL = replicaURL
 		}
 	}

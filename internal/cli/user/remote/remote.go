@@ -59,6 +59,8 @@ type Remote struct {
 	urlCredentials Credentials
 	// epoch is the result of GetEpoch.
 	epoch atomic.Pointer[string]
+	// degradedMarkerPath is empty before TrackDegradation.
+	degradedMarkerPath string
 }
 
 // New returns the remote at configuredURL. git and config are those of the
@@ -138,11 +140,15 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{
+	server, err := client.New(client.Config{
 		ReplicaURLs: r.ReplicaURLs, Repository: r.Repository, User: credentials.User, Token: credentials.Token,
 		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout, WorkingCopy: r.WorkingCopy,
 		OverloadTimeout: overloadTimeout,
 	})
+	if err == nil {
+		server.PreferReplica(r.ReplicaURLs[r.getFirstReplicaIndex()])
+	}
+	return server, err
 }
 
 // ConfigureGit returns a runner whose git and git-lfs processes reach the remote
