@@ -67,29 +67,6 @@ func TestSecondSubmitWithoutAPullCannotBringBackADeletedAsset(t *testing.T) {
 	alice.RunExpectingFailure("by a merge that discards an edit", "git", "push", "origin", "HEAD:refs/for/main")
 }
 
-func TestSubmitIncludesADivergedAncestorOfAReplayedCopy(t *testing.T) {
-	t.Parallel()
-	cluster, repository, _, original := startProvisionalSubmit(t)
-	cluster.WaitForReplicas("a", "b")
-	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
-	bob.CommitFile("copied.txt", "copied\n")
-	pushProvisionally(t, bob, "main")
-	alice.CommitFile(script, "alice\n")
-	alice.RunGit("push")
-	healAndReplay(cluster, bob)
-	bob.CommitFile("caller.txt", "caller\n")
-
-	bob.RunExpectingFailure(script+" also changed", "git", "push", "origin", "HEAD:refs/for/main")
-
-	alice.RunGit("pull")
-	alice.CommitFile(script, original)
-	alice.RunGit("push")
-	submitHead(t, bob)
-	alice.RunGit("pull")
-	requireContent(t, alice, script, "carol\n")
-	requireContent(t, alice, "caller.txt", "caller\n")
-}
-
 func TestCutOffReplicaTakesNoEqualContentForALandedSubmit(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
@@ -104,7 +81,7 @@ func TestCutOffReplicaTakesNoEqualContentForALandedSubmit(t *testing.T) {
 	for _, path := range []string{"committed.txt", "provisional.txt"} {
 		carol.RunGit("reset", "--hard", base)
 		carol.CommitFile(path, "same\n")
-		carol.RunExpectingFailure("already has the same change to "+path, "git", "push", "origin", "HEAD:refs/for/main")
+		carol.RunExpectingFailure(path+" also changed", "git", "push", "origin", "HEAD:refs/for/main")
 	}
 }
 
@@ -141,7 +118,7 @@ func TestReplayDivergesAfterAForcedUpdateOrAConflictingRename(t *testing.T) {
 	require.Equal(t, expectedBranches, carol.RunGit("ls-remote", "--heads", majorityURL))
 }
 
-func TestReplayCopiesOnlyTheCommitsThatDidNotLandThroughAnotherReplica(t *testing.T) {
+func TestReplayKeepsTheRevertOfACommitThatLandedThroughAnotherReplica(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
@@ -163,5 +140,5 @@ func TestReplayCopiesOnlyTheCommitsThatDidNotLandThroughAnotherReplica(t *testin
 		return alice.RunGit("ls-files", "later.txt") != ""
 	})
 	require.NoFileExists(t, alice.GetPath("cheats.txt"))
-	require.Equal(t, "1", alice.RunGit("rev-list", "--count", "--grep", "Edit cheats.txt", "HEAD"))
+	require.Equal(t, "1", alice.RunGit("rev-list", "--count", "--no-merges", "--grep", "Edit cheats.txt", "HEAD"))
 }

@@ -166,7 +166,7 @@ func TestConcurrentProvisionalSubmitsAllLand(t *testing.T) {
 	}
 	require.NoError(t, submits.Wait())
 	carol.RunGit("fetch")
-	require.Equal(t, fmt.Sprint(len(commits)), carol.RunGit("rev-list", "--count", base+"..origin/main"))
+	require.Equal(t, fmt.Sprint(len(commits)), carol.RunGit("rev-list", "--count", "--first-parent", base+"..origin/main"))
 	cluster.Heal()
 	waitForCommitOnMain(t, repository.Clone("alice", "a"), carol.GetRevision("origin/main"))
 }

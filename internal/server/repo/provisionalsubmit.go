@@ -68,11 +68,53 @@ func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, caus
 				return err
 			}
 		}
+		if next.landing.newTip == visibleTip {
+			if err := next.findJournaledRevision(objects, entries); err != nil {
+				return err
+			}
+		}
 		attempt = next.newAttempt(next.incoming)
 		attempt.startSequence, attempt.isSubmit = current.view.GetSequence(), true
 		return nil
 	})
 	return attempt, err
+}
+
+// findJournaledRevision sets the revision of a repeated submit to the merge that one of entries has made of it, if any.
+func (u *submit) findJournaledRevision(objects *history, entries []*pushjournal.Entry) error {
+	for _, update := range iterateUpdates(entries, u.refName) {
+		if submitted, err := objects.findMergedSubmit(update); submitted == u.tip || err != nil {
+			u.landing.revision = update.NewTip
+			return err
+		}
+	}
+	return nil
+}
+
+// findMergedSubmit returns the submitted commit if update.NewTip is its merge, and otherwise oid.Zero.
+func (h *history) findMergedSubmit(update pushjournal.Update) (oid.ID, error) {
+	// A damaged entry has no commits.
+	if !update.IsSubmit || !h.git.HasObject(update.NewTip) {
+		return oid.Zero, nil
+	}
+	parents, err := h.git.GetParents(update.NewTip)
+	if err != nil || len(parents) != 2 || parents[0] != update.OldTip {
+		return oid.Zero, err
+	}
+	return parents[1], nil
+}
+
+// recordMergedSubmit lets a repetition of the submit of update, whose NewTip has landed, name the revision that its first reply did.
+func (h *history) recordMergedSubmit(update pushjournal.Update) error {
+	submitted, err := h.findMergedSubmit(update)
+	if err != nil || submitted.IsZero() {
+		return err
+	}
+	key := h.keys.SubmittedCommit(string(update.Ref), submitted)
+	if _, exists := key.Get(h.reader); !exists {
+		key.Put(h.txn, update.NewTip)
+	}
+	return nil
 }
 
 // checkOmittedCommits refuses the submit if visibleTip has one of its commits only through another

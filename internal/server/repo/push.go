@@ -10,7 +10,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -252,7 +251,9 @@ func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID, is
 		return err
 	}
 	if !s.getStatus().HasQuorum {
-		return state.RefuseWithoutQuorum(consensus.ErrNoQuorum)
+		// A pack that is built from this replica's advertisement has the object, and the push can then be provisional.
+		return api.Refusef(api.CodeMissingObject,
+			"The push builds on object %s. This replica lacks it, and cannot reach a majority of the replicas.\nPush again, which sends it too.", id)
 	}
 	if isRepeated {
 		if err := s.catchUpObjects(ctx, name); err != nil {

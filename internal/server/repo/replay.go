@@ -139,6 +139,9 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		}
 		replay := newUpdateReplay(objects, rules, update, ref.Tip, workspace)
 		newTip, isCopy, err := replay.buildTip()
+		if err == nil && !isCopy {
+			err = objects.recordMergedSubmit(update)
+		}
 		if err != nil {
 			return nil, err
 		}

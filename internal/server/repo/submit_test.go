@@ -178,7 +178,7 @@ func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
 	}
 }
 
-// startProvisionalSubmit returns with replica c cut off, after it has rebuilt and journaled
+// startProvisionalSubmit returns with replica c cut off, after it has merged and journaled
 // carol's edit of script. The content before that edit is original.
 func startProvisionalSubmit(t *testing.T) (cluster *testcluster.Cluster, repository *testcluster.Repository, carol *testcluster.Shell, original string) {
 	t.Helper()
@@ -194,7 +194,7 @@ func startProvisionalSubmit(t *testing.T) (cluster *testcluster.Cluster, reposit
 	return cluster, repository, carol, original
 }
 
-func TestReplaySkipsASubmitThatWasRepeatedAtAnotherReplica(t *testing.T) {
+func TestReplayOfASubmitThatWasRepeatedAtAnotherReplicaKeepsItsRevert(t *testing.T) {
 	t.Parallel()
 	cluster, repository, carol, original := startProvisionalSubmit(t)
 	alice := repository.Clone("alice", "a")
@@ -206,13 +206,10 @@ func TestReplaySkipsASubmitThatWasRepeatedAtAnotherReplica(t *testing.T) {
 	revert := alice.CommitFile(script, original)
 	alice.RunGit("push")
 
-	cluster.Heal()
-	testcluster.WaitUntil(t, "the replay", func() bool {
-		alice.RunGit("fetch")
-		return alice.RunGit("ls-remote", "origin", "refs/replayed/*") != "" || alice.GetRevision("origin/main") != revert
-	})
+	healAndWaitForEmptyJournal(t, cluster)
+
 	alice.RunGit("fetch")
-	require.Equal(t, revert, alice.GetRevision("origin/main"))
+	require.Equal(t, alice.GetRevision(revert+"^{tree}"), alice.GetRevision("origin/main^{tree}"))
 	require.Empty(t, listDiverged(t, repository, "carol"))
 }
 
