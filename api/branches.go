@@ -11,14 +11,16 @@ type Branch struct {
 	// Parent and BaseRevision are those of the registration, if Tip is empty.
 	Parent       string `json:"parent,omitempty"`
 	BaseRevision string `json:"base_revision,omitempty"`
+	// Namesake is the caller's diverged push to a branch of this name in another scope, if they have one.
+	Namesake *DivergedRef `json:"namesake,omitempty"`
 }
 
 // RegisterBranchRequest is the body of POST {R}/branches. It lets the caller's unpushed
 // branch take locks, and replaces their earlier registration of Name. A pushed branch is returned as it is.
 type RegisterBranchRequest struct {
 	Name string `json:"name"`
-	// Parent is the branch whose scope to join, unless a name pattern gives
-	// another. If it is empty, BaseRevision decides as it would in a push.
+	// Parent is the branch's upstream, whose scope it joins unless its name gives another.
+	// If it is empty or was never pushed, BaseRevision decides as it would in a push.
 	Parent string `json:"parent,omitempty"`
 	// BaseRevision is the branch's newest pushed ancestor.
 	BaseRevision string `json:"base_revision"`

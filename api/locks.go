@@ -26,8 +26,6 @@ type LockRequest struct {
 	// BaseRevision is the newest pushed ancestor of the working copy.
 	BaseRevision string   `json:"base_revision,omitempty"`
 	Paths        []string `json:"paths"`
-	// ExpectedScope, if set, refuses the request with CodeAmbiguousScope if Branch is pushed and in another scope.
-	ExpectedScope string `json:"expected_scope,omitempty"`
 	// SkipMergeable leaves out mergeable files instead of refusing the request, and absent paths that
 	// nothing makes unmergeable, such as a deleted script.
 	SkipMergeable bool `json:"skip_mergeable,omitempty"`

@@ -44,13 +44,10 @@ type Sender struct {
 	// Branch is the checked-out branch, if it has been pushed. Git LFS names its upstream instead.
 	Branch string
 	// Upstream is the ref that Git LFS names in a lock request. Version 3.3 omits it when it looks a path up.
+	// During a rebase it is that of the rebased branch.
 	Upstream string
 	// NewBranch is the checked-out branch if nothing connects it to a pushed branch of its name, or "HEAD" if there is none.
 	NewBranch string
-	// Parents has the branches that NewBranch descends from, nearest first, separated by spaces.
-	Parents string
-	// Scope is LockRequest.ExpectedScope for a request of Git LFS.
-	Scope string
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
@@ -76,10 +73,6 @@ func (s Sender) Encode() string {
 	}
 	if s.NewBranch != "" {
 		values.Set("new", s.NewBranch)
-		values.Set("parents", s.Parents)
-	}
-	if s.Scope != "" {
-		values.Set("scope", s.Scope)
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
@@ -117,8 +110,8 @@ func ParseSender(text string) (Sender, error) {
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
 		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
-		NewBranch: values.Get("new"), Parents: values.Get("parents"), ReplicaMicroseconds: replicaMicroseconds,
-		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true", Scope: values.Get("scope"),
+		NewBranch: values.Get("new"), ReplicaMicroseconds: replicaMicroseconds,
+		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }
 

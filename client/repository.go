@@ -20,6 +20,13 @@ func (c *Client) GetBranch(ctx context.Context, name string) (branch api.Branch,
 	return read[api.Branch](ctx, c, c.formatAPIPath("/branch", "name", name))
 }
 
+// FindParentBranch returns a pushed branch of the scope that RegisterBranch would choose: unpushed.Parent, or else the trunk.
+// unpushed.Name is empty for a detached HEAD.
+func (c *Client) FindParentBranch(ctx context.Context, unpushed api.RegisterBranchRequest) (parent api.Branch, isStale bool, err error) {
+	return read[api.Branch](ctx, c, c.formatAPIPath("/branch/parent",
+		"name", unpushed.Name, "parent", unpushed.Parent, "base_revision", unpushed.BaseRevision))
+}
+
 // RegisterBranch fixes the scope of an unpushed branch, so that it can take locks.
 func (c *Client) RegisterBranch(ctx context.Context, request api.RegisterBranchRequest) (api.Branch, error) {
 	return write[api.Branch](ctx, c, http.MethodPost, c.formatAPIPath("/branches"), request)

@@ -182,6 +182,8 @@ type Branch struct {
 	Tip   oid.ID
 	// Base is the revision with which an unpushed branch was registered.
 	Base oid.ID
+	// FormerScope is the open scope that a deleted branch of this name had, or "". It is set even if the branch does not exist.
+	FormerScope string
 }
 
 // Membership records that a branch of Scope had Commit in its history.

@@ -200,6 +200,7 @@ type memoryLedger struct {
 	scopes       map[string]chain.Scope
 	patterns     []chain.ScopePattern
 	branches     map[string]chain.Branch
+	formerScopes map[string]string
 	memberships  map[memoryMembership]chain.Standing
 	records      map[chain.FileID]chain.Record
 	links        map[chain.FileID][]chain.Link
@@ -216,6 +217,7 @@ func newMemoryLedger() *memoryLedger {
 	return &memoryLedger{
 		scopes:       map[string]chain.Scope{},
 		branches:     map[string]chain.Branch{},
+		formerScopes: map[string]string{},
 		memberships:  map[memoryMembership]chain.Standing{},
 		wasUnchecked: map[memoryMembership]bool{},
 		records:      map[chain.FileID]chain.Record{},
@@ -243,6 +245,9 @@ func (l *memoryLedger) ListScopePatterns() ([]chain.ScopePattern, error) { retur
 
 func (l *memoryLedger) GetBranch(name string) (chain.Branch, bool, error) {
 	branch, exists := l.branches[name]
+	if former := l.formerScopes[name]; branch.Tip.IsZero() && !l.scopes[former].IsArchived {
+		branch.FormerScope = former
+	}
 	return branch, exists, nil
 }
 
@@ -320,6 +325,7 @@ func (l *memoryLedger) applyPlan(plan *chain.Plan) {
 	for _, branch := range plan.Branches {
 		if branch.NewTip.IsZero() {
 			delete(l.branches, branch.Branch)
+			l.formerScopes[branch.Branch] = branch.Scope
 			continue
 		}
 		l.branches[branch.Branch] = chain.Branch{Scope: branch.Scope, Tip: branch.NewTip}

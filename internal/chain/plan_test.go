@@ -166,17 +166,26 @@ func TestTextFileBecomesBinaryBesideMovesAfterALongHistory(t *testing.T) {
 func TestScopeOfANewBranch(t *testing.T) {
 	driver := runScript(t, "start")
 	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}, {Pattern: "demo-*", Scope: "demos"}}
-	driver.ledger.branches["release/registered"] = chain.Branch{Scope: chain.DefaultScope, Base: driver.resolve("main")}
-	for _, test := range []struct{ branch, option, expected string }{
+	driver.ledger.scopes["other"] = chain.Scope{Name: "other", Trunk: "trunk", Base: driver.resolve("main"), TrunkTip: driver.resolve("main")}
+	driver.ledger.formerScopes["deleted"], driver.ledger.formerScopes["demo-deleted"] = "other", "other"
+	const refused = ""
+	for _, test := range []struct{ branch, upstreamScope, expected string }{
 		{"release/1.0", "", "release/1.0"},
-		{"release/1.0/fix", "", chain.DefaultScope},
-		{"release/1.0", "other", "other"},
-		{"release/registered", "", chain.DefaultScope},
+		{"release/1.0", "other", "release/1.0"},
+		{"release/1.0/fix", chain.DefaultScope, chain.DefaultScope},
 		{"demo-a", "", "demos"},
 		{"main", "other", chain.DefaultScope},
+		{"trunk", chain.DefaultScope, "other"},
+		{"fix", "other", "other"},
+		{"fix", "", refused},
+		{"deleted", "", "other"},
+		{"deleted", "other", "other"},
+		{"deleted", chain.DefaultScope, refused},
+		{"demo-deleted", "", "other"},
 	} {
-		if actual, err := driver.rules.ChooseScope(test.branch, driver.resolve("main"), test.option); err != nil || actual != test.expected {
-			t.Errorf("scope of %s with option %q is %q, %v; expected %q", test.branch, test.option, actual, err, test.expected)
+		actual, err := driver.rules.ChooseScope(test.branch, driver.resolve("main"), test.upstreamScope)
+		if actual != test.expected || (err != nil) != (test.expected == refused) {
+			t.Errorf("scope of %s with upstream scope %q is %q, %v; expected %q", test.branch, test.upstreamScope, actual, err, test.expected)
 		}
 	}
 	scenario.Run(t, driver, "branch X main\npush bob \"--scope=a b\" X => invalid_scope spaces")
@@ -203,7 +212,9 @@ func TestArchivedScopeAcceptsOnlyDeletions(t *testing.T) {
 	driver.ledger.scopes["R"] = scope
 	scenario.Run(t, driver, `
 		branch X R
-		push bob X => archived_scope
+		push bob --scope=R X => archived_scope
+		push bob X
+		scope X default
 		commit R a.txt=t2
 		push bob R => archived_scope
 		push admin :R`)

@@ -27,25 +27,51 @@ func ValidateScopeName(name string) error {
 	return nil
 }
 
-// ChooseScope returns the scope that branch is in, or would join if it were
-// pushed at tip with the push option requestedScope, or a *Refusal. tip may be
-// oid.Zero. The scope may not exist yet.
-func (r Rules) ChooseScope(branch string, tip oid.ID, requestedScope string) (string, error) {
-	e := newEvaluation(r, Push{Scope: requestedScope})
-	plan, err := e.resolveBranch(BranchUpdate{Branch: branch, NewTip: tip})
-	if err != nil || plan.Scope != "" {
-		return plan.Scope, err
+// ChooseScope returns the scope that the unpushed branch would join, or a *Refusal. The scope may not exist yet.
+// base is its newest pushed ancestor, or oid.Zero. upstreamScope is "" without an upstream, and branch if its name is to be ignored.
+func (r Rules) ChooseScope(branch string, base oid.ID, upstreamScope string) (string, error) {
+	e, scope := newEvaluation(r, Push{}), upstreamScope
+	if branch != "" {
+		stored, _, storedError := e.Ledger.GetBranch(branch)
+		trunkScope, trunkError := e.findTrunkScope(branch)
+		patternScope, patternError := e.matchScopePattern(branch)
+		err := cmp.Or(storedError, trunkError, patternError)
+		if err != nil || trunkScope != "" {
+			return trunkScope, err
+		}
+		if patternScope != "" {
+			upstreamScope = ""
+		}
+		if scope, err = e.chooseNamedScope(branch, base, stored.FormerScope, upstreamScope); err != nil {
+			return "", err
+		}
 	}
-	return e.inheritScope(branch, tip)
+	if scope != "" {
+		return scope, nil
+	}
+	return e.inheritScope(branch, base)
 }
 
-// InheritScope is ChooseScope by the history of tip alone, whatever the name or the state of branch.
-func (r Rules) InheritScope(branch string, tip oid.ID) (string, error) {
-	return newEvaluation(r, Push{}).inheritScope(branch, tip)
+// IsBasedOnScope reports whether the existing scope scopeName has the fork point of base.
+func (r Rules) IsBasedOnScope(base oid.ID, scopeName string) (bool, error) {
+	e := newEvaluation(r, Push{})
+	scope, _, err := e.getScope(scopeName)
+	if err != nil {
+		return false, err
+	}
+	if isInScope, err := e.isInScope(base, scope); err != nil || isInScope {
+		return isInScope, err
+	}
+	// A provisional commit, or one that a recovery has dropped, is in no scope.
+	forkPoint, err := e.findFirstParentAncestor(base, e.isAccepted)
+	if err != nil || forkPoint.IsZero() {
+		return true, err
+	}
+	return e.isInScope(forkPoint, scope)
 }
 
-// resolveBranch returns the old tip of a branch and the scope that its state,
-// the push option or a name pattern gives. Otherwise the scope is empty.
+// resolveBranch returns the old tip of a branch and the scope that its state, the push option,
+// its name or its parent gives. Otherwise the scope is empty, and inheritScope decides.
 func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 	plan := BranchPlan{Branch: update.Branch, NewTip: update.NewTip}
 	branch, exists, err := e.Ledger.GetBranch(update.Branch)
@@ -57,33 +83,16 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = branch.Scope
 		return plan, nil
 	}
-	trunkScope, err := e.findScopeOfTrunk(update.Branch)
+	trunkScope, err := e.findTrunkScope(update.Branch)
 	if err != nil {
 		return plan, err
 	}
-	isRegistered := false
-	if exists {
-		if isRegistered, err = e.matchesRegistration(branch, update.NewTip); err != nil {
-			return plan, err
+	if plan.Scope = cmp.Or(trunkScope, e.push.Scope); plan.Scope == "" {
+		statedScope, err := e.findStatedScope(update, branch, exists)
+		if err == nil {
+			plan.Scope, err = e.chooseNamedScope(update.Branch, update.NewTip, branch.FormerScope, statedScope)
 		}
-	}
-	joinsParent, err := e.joinsParentScope(update)
-	if err != nil {
-		return plan, err
-	}
-	switch {
-	case update.Branch == DefaultBranch:
-		plan.Scope = DefaultScope
-	case trunkScope != "":
-		plan.Scope = trunkScope
-	case e.push.Scope != "":
-		plan.Scope = e.push.Scope
-	case isRegistered && (!joinsParent || update.IsParentScopeInferred):
-		plan.Scope = branch.Scope
-	case joinsParent:
-		plan.Scope = update.ParentScope
-	default:
-		if plan.Scope, err = e.matchScopePattern(update.Branch); err != nil || plan.Scope == "" {
+		if err != nil || plan.Scope == "" {
 			return plan, err
 		}
 	}
@@ -91,6 +100,58 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		return plan, newRefusal(Violation{Cause: CauseInvalidScope, Branch: update.Branch, Scope: plan.Scope, Detail: err.Error()})
 	}
 	return plan, nil
+}
+
+// findTrunkScope returns the scope of which branch is or was the trunk, or "".
+func (e *evaluation) findTrunkScope(branch string) (string, error) {
+	if branch == DefaultBranch {
+		return DefaultScope, nil
+	}
+	return e.findScopeOfTrunk(branch)
+}
+
+// findStatedScope returns the scope of the pusher's registration, which is stored if isRegistered, or of update.ParentScope, or "".
+func (e *evaluation) findStatedScope(update BranchUpdate, stored Branch, isRegistered bool) (_ string, err error) {
+	if isRegistered {
+		if isRegistered, err = e.matchesRegistration(stored, update.NewTip); err != nil {
+			return "", err
+		}
+	}
+	switch joinsParent, err := e.joinsParentScope(update); {
+	case isRegistered && (!joinsParent || update.IsParentScopeInferred):
+		return stored.Scope, err
+	case joinsParent:
+		return update.ParentScope, err
+	default:
+		return "", err
+	}
+}
+
+// chooseNamedScope returns the first of formerScope, statedScope and the pattern's scope that is not "".
+// It refuses to put a branch into formerScope against statedScope or against the history of tip, since
+// the name may have been reused by accident, and the branch would then edit beside another scope's holders.
+func (e *evaluation) chooseNamedScope(branch string, tip oid.ID, formerScope, statedScope string) (string, error) {
+	patternScope, err := e.matchScopePattern(branch)
+	if err != nil || formerScope == "" || formerScope == cmp.Or(statedScope, patternScope) {
+		return cmp.Or(statedScope, patternScope), err
+	}
+	scope, _, scopeError := e.getScope(formerScope)
+	forkPoint, err := e.findFirstParentAncestor(tip, e.isAccepted)
+	if err := cmp.Or(scopeError, err); err != nil || forkPoint.IsZero() {
+		return formerScope, err
+	}
+	rivals := []string{statedScope}
+	if statedScope == "" {
+		if isInScope, err := e.isInScope(forkPoint, scope); err != nil || isInScope {
+			return formerScope, err
+		}
+		if rivals, err = e.listScopeChoices(forkPoint); err != nil || slices.Contains(rivals, formerScope) {
+			return formerScope, err
+		}
+	}
+	return "", newRefusal(Violation{
+		Cause: CauseAmbiguousScope, Branch: branch, Commit: forkPoint, Scope: formerScope, ScopeChoices: append([]string{formerScope}, rivals...),
+	})
 }
 
 // joinsParentScope reports whether update.ParentScope applies to the branch that update creates.
@@ -142,97 +203,47 @@ func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
 	return choices[0], nil
 }
 
-// listScopeChoices returns the scopes that a branch from forkPoint could join. There is at least one.
+// listScopeChoices returns the scopes that a branch from forkPoint could join, DefaultScope first. There is at least one.
+// Rescue scopes and archived ones take no new work, so the nearest first-parent ancestor that another scope has decides.
 func (e *evaluation) listScopeChoices(forkPoint oid.ID) ([]string, error) {
-	choices, err := e.listForkScopes(forkPoint)
-	if err != nil || len(choices) > 0 && !slices.Contains(choices, DefaultScope) {
-		return choices, err
-	}
-	rivals, err := e.listScopesCutAt(forkPoint)
-	return append([]string{DefaultScope}, rivals...), err
-}
-
-// listScopesCutAt returns the open scopes whose trunk is at forkPoint, unless DefaultBranch is there too.
-// A branch from such a commit is as likely a fix for the release as work on an old commit of DefaultBranch,
-// and in the wrong scope it would take unreleased edits into the release.
-func (e *evaluation) listScopesCutAt(forkPoint oid.ID) ([]string, error) {
-	scopes, err := e.listScopes()
+	all, err := e.listScopes()
 	if err != nil {
 		return nil, err
 	}
+	scopes := slices.DeleteFunc(slices.Clone(all), func(scope Scope) bool { return scope.IsArchived || IsRescueBranch(scope.Trunk) })
+	if len(scopes) <= 1 {
+		return []string{DefaultScope}, nil
+	}
+	var choices []Scope
+	_, err = e.findFirstParentAncestor(forkPoint, func(commit oid.ID) (_ bool, err error) {
+		choices, err = selectMatches(scopes, func(scope Scope) (bool, error) { return e.isAtOrAfterCut(commit, scope) })
+		if err == nil && len(choices) == 0 {
+			// The push that created a scope can have brought commits that precede its Base.
+			choices, err = selectMatches(scopes, func(scope Scope) (bool, error) { return e.isInScope(commit, scope) })
+		}
+		return len(choices) > 0, err
+	})
 	var names []string
-	for _, scope := range scopes {
-		if scope.TrunkTip != forkPoint || scope.IsArchived {
-			continue
-		}
-		if scope.Name == DefaultScope {
-			return nil, nil
-		}
-		trunk, _, err := e.Ledger.GetBranch(scope.Trunk)
-		if err != nil {
-			return nil, err
-		}
-		if !trunk.Tip.IsZero() {
+	for _, scope := range choices {
+		if scope.Name != DefaultScope {
 			names = append(names, scope.Name)
 		}
 	}
-	return names, nil
+	if len(names) == 0 || len(names) < len(choices) {
+		names = slices.Insert(names, 0, DefaultScope)
+	}
+	return names, err
 }
 
-// listForkScopes returns the scopes that have forkPoint. Of several, it prefers
-// those that are not archived and still have it on a branch.
-func (e *evaluation) listForkScopes(forkPoint oid.ID) ([]string, error) {
-	// Most branches fork from DefaultBranch, which settles it without reading any other scope.
-	defaultScope, exists, err := e.getScope(DefaultScope)
-	if err != nil {
-		return nil, err
+// isAtOrAfterCut is isInScope, except that a scope other than DefaultScope has no proper ancestor of its Base.
+// Otherwise every release would claim each older commit of the trunk that it was cut from.
+func (e *evaluation) isAtOrAfterCut(commit oid.ID, scope Scope) (bool, error) {
+	if scope.Name == DefaultScope {
+		return e.isInScope(commit, scope)
 	}
-	if exists {
-		if isOnTrunk, err := e.History.IsAncestor(forkPoint, defaultScope.TrunkTip); err != nil || isOnTrunk {
-			return []string{DefaultScope}, err
-		}
+	if _, isAdded := e.standings[scopedCommit{commit, scope.Name}]; isAdded || commit == scope.Base || commit == scope.TrunkTip {
+		return true, nil
 	}
-	scopes, err := e.listScopes()
-	if err != nil {
-		return nil, err
-	}
-	scopes, err = selectMatches(scopes, func(scope Scope) (bool, error) { return e.isInScope(forkPoint, scope) })
-	if err != nil {
-		return nil, err
-	}
-	// A rescue branch keeps its parent's history alive, and is no sign that work on that history belongs to it.
-	isRescue := func(scope Scope) bool { return IsRescueBranch(scope.Trunk) }
-	if others := slices.DeleteFunc(slices.Clone(scopes), isRescue); len(others) > 0 {
-		scopes = others
-	}
-	var all, current []string
-	for _, scope := range scopes {
-		all = append(all, scope.Name)
-		if len(scopes) == 1 || scope.IsArchived {
-			continue
-		}
-		isOnBranch, err := e.isOnBranch(forkPoint, scope)
-		if err != nil || isOnBranch && scope.Name == DefaultScope {
-			return []string{DefaultScope}, err
-		}
-		if isOnBranch {
-			current = append(current, scope.Name)
-		}
-	}
-	if len(current) > 0 {
-		return current, nil
-	}
-	return all, nil
-}
-
-// isOnBranch reports whether a branch of scope has commit in its history now.
-func (e *evaluation) isOnBranch(commit oid.ID, scope Scope) (bool, error) {
-	if isOnTrunk, err := e.History.IsAncestor(commit, scope.TrunkTip); err != nil || isOnTrunk {
-		return isOnTrunk, err
-	}
-	tips, err := e.Ledger.ListBranchTips(scope.Name)
-	if err != nil {
-		return false, err
-	}
-	return containsMatch(tips, func(tip oid.ID) (bool, error) { return e.History.IsAncestor(commit, tip) })
+	_, isRecorded, err := e.Ledger.GetStanding(commit, scope.Name)
+	return isRecorded, err
 }

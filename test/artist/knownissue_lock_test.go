@@ -33,18 +33,6 @@ func (s *studio) interceptStockLocks(alice artist, handle func(request *http.Req
 	return func() { alice.RunGit("config", "--unset", "lfs.url") }
 }
 
-func TestKnownIssueStockCloneLocksAStaleFileAfterAFetch(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	alice.edit(harbor, "harbor v1")
-	bob.RunGit("fetch")
-
-	bob.runWronglyAccepted("lfs", "lock", harbor)
-
-	s.expectLocks(harbor + ":bob")
-	bob.expectFile(harbor, "harbor v0")
-}
-
 func TestKnownIssueStockLockStaysAfterItsReplyIsLost(t *testing.T) {
 	s := newStudio(t)
 	alice := s.join("alice", "a")
@@ -87,43 +75,6 @@ func TestKnownIssueDelayedStockLockRequestTakesAReleasedLock(t *testing.T) {
 	s.expectLocks(harbor + ":alice")
 }
 
-func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
-	s := newStudio(t)
-	bob := s.join("bob", "a")
-	bob.RunGit("lfs", "lock", harbor)
-	bob.RunGit("switch", "-c", "release")
-	bob.CommitFile("version.txt", "1.0\n")
-	bob.RunGit("push", "-o", "scope=release", "origin", "release")
-	bob.RunGit("switch", "-c", "unpushed-hotfix")
-
-	bob.runWronglyAccepted("lfs", "unlock", harbor)
-
-	s.expectLocks()
-}
-
-func TestKnownIssueStockLockWithoutSetupUsesTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
-	s := newStudio(t)
-	s.pushFixOfRelease()
-	bob := s.join("bob", "a")
-	bob.RunGit("switch", "-c", "fix")
-
-	bob.runWronglyAccepted("lfs", "lock", harbor)
-
-	s.expectLocks(harbor+":bob", harbor+":carol")
-}
-
-func TestKnownIssueStatusOfABranchFromATagUsesTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
-	s := newStudio(t)
-	s.pushFixOfRelease()
-	bob := s.joinWithClone("bob", "a")
-	bob.RunGit("tag", "start")
-	bob.RunGit("switch", "-c", "fix", "start")
-
-	output := bob.runCausal("status", harbor)
-
-	testcluster.FailIfFixed(t, strings.Contains(output, "carol"), output)
-}
-
 func TestKnownIssueDelayedStockLockWithOneReplicaURLTakesALockThatAnotherCloneReleased(t *testing.T) {
 	s := startSingleReplicaStudio(t)
 	desktop, laptop := s.joinWithClone("alice", "a"), s.joinWithClone("alice", "a")
@@ -140,21 +91,4 @@ func TestKnownIssueDelayedStockLockWithOneReplicaURLTakesALockThatAnotherCloneRe
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	testcluster.FailIfFixed(t, response.StatusCode == http.StatusConflict, response.Status)
-}
-
-func TestKnownIssueStockLockIsRefusedOnAnUnpushedBranchWhoseParentWasDeleted(t *testing.T) {
-	s := newStudio(t)
-	bob := s.joinWithClone("bob", "a")
-	bob.RunGit("switch", "-c", "release")
-	bob.CommitFile("Release.txt", "release\n")
-	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
-	bob.Run("sh", "-c", "git switch -c parent && git switch -c fix && git branch -D parent")
-
-	output, err := bob.TryRun("git", "lfs", "lock", harbor)
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "git push -u origin fix")
-	bob.RunGit("push", "-u", "origin", "fix")
-	bob.RunGit("lfs", "lock", harbor)
-	s.joinWithClone("carol", "a").runCausal("lock", harbor) // The branch has joined the scope release.
 }

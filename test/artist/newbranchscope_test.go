@@ -11,6 +11,15 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
+// getLockScope returns the scope of bob's only lock of path.
+func (s *studio) getLockScope(path string) string {
+	s.t.Helper()
+	locks, _, err := s.NewClient("bob", "a").ListLocks(s.t.Context(), client.LockFilter{Owner: "bob", Path: path})
+	require.NoError(s.t, err)
+	require.Len(s.t, locks, 1)
+	return locks[0].Scope
+}
+
 // pushFixOfRelease creates the branch fix in the scope release. Then main advances, and carol holds harbor there.
 func (s *studio) pushFixOfRelease() {
 	carol := s.joinWithClone("carol", "a")
@@ -50,11 +59,11 @@ func TestStockLockUsesTheScopeOfAPushedBranchThatHasNoUpstream(t *testing.T) {
 	bob := s.joinWithClone("bob", "a")
 	for _, command := range []string{
 		"git switch -c own && git push -o scope=experiment origin own",
-		"git switch --detach origin/fix && git switch -c fix",
-		"git switch main && git switch --no-track -C fix origin/release",
+		"git switch -c fix origin/release",
 	} {
 		bob.Run("sh", "-c", command)
 		bob.RunGit("lfs", "lock", harbor)
+		require.NotEqual(t, api.DefaultScope, s.getLockScope(harbor))
 		bob.RunGit("lfs", "unlock", harbor)
 	}
 	s.expectLocks(harbor + ":carol")
@@ -67,20 +76,112 @@ func TestStockLockDoesNotUseTheScopeOfADeletedUnpushedBranch(t *testing.T) {
 	s.joinWithClone("carol", "a").runCausal("lock", harbor)
 	alice.RunGit("switch", "-c", "hotfix")
 
-	alice.runCure(alice.RunExpectingFailure("git causal lock", "git", "lfs", "lock", docks))
+	alice.runCure(alice.RunExpectingFailure("could join default or release", "git", "lfs", "lock", docks))
 
+	alice.RunGit("lfs", "lock", docks)
 	alice.RunExpectingFailure("carol", "git", "lfs", "lock", harbor)
 	s.expectLocks(docks+":alice", harbor+":carol")
 }
 
 func TestStatusDoesNotUseTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
-	s := newStudio(t)
+	runForEachCommand(t, func(s *studio, command string) {
+		s.pushFixOfRelease()
+		bob := s.joinWithClone("bob", "a")
+		bob.Run("sh", "-c", command)
+
+		require.Contains(s.t, bob.runCausal("status", harbor), "carol")
+		bob.expectStatus()
+	}, "git switch -c fix", "git tag start && git switch -c fix start", "git switch -c fix $(git rev-parse HEAD)")
+}
+
+func TestCloneWithoutSetupCannotLockInTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
+	s := newStudioRequiringBase(t)
 	s.pushFixOfRelease()
+	bob := s.joinWithDefaults("bob")
+	bob.RunGit("switch", "-c", "fix")
+
+	bob.runCure(bob.RunExpectingFailure("git causal setup", "git", "lfs", "lock", harbor))
+
+	bob.RunExpectingFailure("other history", "git", "lfs", "lock", harbor)
+	s.expectLocks(harbor + ":carol")
+}
+
+func TestLockAsksIfTheForkPointIsInTwoScopes(t *testing.T) {
+	t.Parallel()
+	for cureIndex, expectedScope := range []string{api.DefaultScope, "release"} {
+		t.Run(expectedScope, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.joinWithCloneOptions("bob", "--single-branch")
+			bob.runCausal("scope", "create", "release")
+			bob.RunGit("switch", "-c", "fix")
+
+			refusal := bob.expectRefusal(exitRefused, "lock", harbor)
+			require.Contains(t, refusal, "could join default or release")
+			bob.Run("sh", "-c", listCures(refusal)[cureIndex])
+
+			bob.edit(harbor, "harbor v1")
+			branch, _, err := s.NewClient("bob", "a").GetBranch(t.Context(), "fix")
+			require.NoError(t, err)
+			require.Equal(t, expectedScope, branch.Scope)
+		})
+	}
+}
+
+func TestBranchKeepsTheScopeOfItsLocksAfterAReleaseIsCutAtItsForkPoint(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "fix")
+	bob.RunGit("lfs", "lock", harbor)
+	s.joinWithClone("alice", "a").runCausal("scope", "create", "release")
+
+	bob.runCausal("lock", docks)
+	bob.CommitFile(harbor, "harbor v1")
+
+	require.Contains(t, bob.RunGit("push", "-u", "origin", "fix"), "Branch fix is in scope default.")
+}
+
+func TestArchivedScopeClaimsNeitherANameNorAForkPoint(t *testing.T) {
+	s := newStudio(t)
+	admin := s.joinWithClone("admin", "a")
+	admin.Run("sh", "-c", "git causal scope create release && git push -o scope=release origin main:refs/heads/fix && git push origin :fix")
+	admin.runCausal("scope", "archive", "release")
 	bob := s.joinWithClone("bob", "a")
 	bob.RunGit("switch", "-c", "fix")
 
-	require.Contains(t, bob.runCausal("status", harbor), "carol")
-	bob.expectStatus()
+	require.Contains(t, bob.runCausal("lock", harbor), "scope default")
+}
+
+func TestStockLockAndUnlockWorkOnAnUnpushedBranchWhoseParentWasDeleted(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.joinWithClone("bob", "a")
+		bob.RunGit("lfs", "lock", harbor)
+		bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && "+command)
+
+		bob.RunGit("lfs", "lock", docks)
+		require.Equal(s.t, "release", s.getLockScope(docks))
+		bob.RunGit("lfs", "lock", harbor)
+		bob.RunGit("lfs", "unlock", harbor)
+
+		require.Equal(s.t, api.DefaultScope, s.getLockScope(harbor))
+	}, "git commit --allow-empty -m Release && git push && git switch -c parent && git switch -c fix && git branch -D parent",
+		"git push -o scope=release origin HEAD:refs/heads/parent && git switch -c fix origin/parent && git push origin :parent")
+}
+
+func TestStockUnlockWithoutSetupAsksOnAnUnpushedBranchOrADetachedHead(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.join("bob", "a")
+		bob.RunGit("lfs", "lock", harbor)
+		bob.Run("sh", "-c", "git switch -c release && git commit --allow-empty -m Release && git push -o scope=release origin release && "+command)
+
+		_, err := bob.TryRun("git", "lfs", "unlock", harbor)
+
+		require.Error(s.t, err)
+		locks, _, err := s.NewClient("bob", "a").ListLocks(s.t.Context(), client.LockFilter{})
+		require.NoError(s.t, err)
+		require.Len(s.t, locks, 1)
+		bob.runCure(bob.RunExpectingFailure("scope default", "git", "lfs", "unlock", "--id", locks[0].ID))
+		s.expectLocks()
+	}, "git switch -c unpushed", "git switch --detach")
 }
 
 func TestStockUnlockOnAnUnpushedBranchOrADetachedHeadStaysInItsScope(t *testing.T) {
@@ -120,32 +221,32 @@ func TestStockUnlockWithoutSetupStaysInTheScopeOfAPushedBranch(t *testing.T) {
 	s.expectLocks()
 }
 
-func TestBranchThatIsResetToACommitIDJoinsTheScopeOfThatCommit(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct{ command, expectedScope string }{
-		"switch": {"git switch -C fix $(git rev-parse main)", "default"},
-		"branch": {"git branch --force fix $(git rev-parse main) && git switch fix", "default"},
-		"reset":  {"git switch fix && git reset --hard $(git rev-parse main)", "default"},
-		"rewind": {"git switch fix && git reset --hard $(git rev-parse HEAD~)", "release"},
-		"undone": {"git switch fix && git reset --hard $(git rev-parse main) && git reset --hard ORIG_HEAD", "release"},
-		// Earlier releases ran this command to update a branch.
-		"legacy move": {"git switch fix && git checkout -B fix $(git rev-parse main)", "release"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			alice := s.joinWithClone("alice", "a")
-			alice.runCausal("scope", "create", "release")
-			alice.submitTextFile("next.txt")
-			alice.RunGit("switch", "-c", "fix", "origin/release")
-			alice.submitTextFile("fix.txt")
-			alice.RunGit("push", "origin", "--delete", "fix")
-			alice.RunGit("switch", "main")
+func TestBranchThatIsResetToACommitOfAnotherScopeDoesNotLockInItsOldOne(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.joinWithClone("bob", "a")
+		bob.runCausal("scope", "create", "release")
+		bob.submitTextFile("next.txt")
+		bob.Run("sh", "-c", "git switch -c fix origin/release && git causal lock "+docks+" && "+command)
 
-			alice.Run("sh", "-c", test.command)
+		bob.RunExpectingFailure("of another scope", "git", "lfs", "lock", harbor)
+		bob.runCure(bob.expectRefusal(exitRefused, "lock", harbor))
 
-			require.Contains(t, alice.runCausal("lock", harbor), "scope "+test.expectedScope)
-		})
-	}
+		require.Contains(s.t, bob.runCausal("lock", harbor), "scope default")
+	}, "git switch -C fix $(git rev-parse main)", "git reset --hard $(git rev-parse main)")
+}
+
+func TestUnpushedBranchThatIsFastForwardedToAReleaseCanBringItIntoItsUpstreamsScope(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.Run("sh", "-c", "git causal scope create release && git switch release")
+	bob.edit(harbor, "release fix")
+	bob.Run("sh", "-c", "git switch -c port origin/main && git merge release")
+
+	bob.Run("sh", "-c", listCures(bob.expectRefusal(exitRefused, "lock", harbor))[1])
+
+	bob.runCausal("lock", harbor)
+	require.Equal(t, api.DefaultScope, s.getLockScope(harbor))
+	bob.RunGit("push")
 }
 
 func TestStockRequestsUseTheScopeOfAPushedBranchThatMatchesAPattern(t *testing.T) {
@@ -165,117 +266,78 @@ func TestStockRequestsUseTheScopeOfAPushedBranchThatMatchesAPattern(t *testing.T
 }
 
 func TestStockUnlockRefusesAnAmbiguousScope(t *testing.T) {
-	t.Parallel()
-	for name, command := range map[string]string{
-		"detached":  "git switch --detach",
-		"same name": "git switch main && git branch -D release && git update-ref -d refs/remotes/origin/release && git switch -c release",
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			bob := s.joinWithClone("bob", "a")
-			bob.RunGit("lfs", "lock", harbor)
-			bob.RunGit("switch", "-c", "release")
-			bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
-			bob.RunGit("lfs", "lock", harbor)
-			bob.Run("sh", "-c", command)
+	runForEachCommand(t, func(s *studio, command string) {
+		s.joinWithClone("alice", "a").runCausal("scope", "create", "release")
+		bob := s.joinWithClone("bob", "a")
+		bob.RunGit("lfs", "lock", harbor)
+		bob.RunGit("switch", "release")
+		bob.RunGit("lfs", "lock", harbor)
+		bob.Run("sh", "-c", command)
 
-			const advice = "scope release:  git lfs unlock --id "
-			_, remainder, _ := strings.Cut(bob.RunExpectingFailure(advice, "git", "lfs", "unlock", harbor), advice)
-			bob.RunGit("lfs", "unlock", "--id", strings.Fields(remainder)[0])
+		const advice = "scope release:  git lfs unlock --id "
+		_, remainder, _ := strings.Cut(bob.RunExpectingFailure(advice, "git", "lfs", "unlock", harbor), advice)
+		bob.RunGit("lfs", "unlock", "--id", strings.Fields(remainder)[0])
 
-			s.expectLocks(harbor + ":bob")
-			s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
-		})
-	}
+		s.expectLocks(harbor + ":bob")
+		s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
+	}, "git switch --detach", "git switch -c unpushed",
+		"git switch main && git branch -D release && git update-ref -d refs/remotes/origin/release && git switch -c release")
 }
 
-// reuseNameOfReleaseBranch returns bob's clone, on a branch fix of the scope release that connectCommand has connected to the
-// server's. That one is then deleted, and carol pushes her own fix in the scope default. alice holds harbor in the release.
-func (s *studio) reuseNameOfReleaseBranch(connectCommand string) artist {
+// deleteReleaseBranch returns bob's clone, on a branch fix of the scope release that connectCommand has
+// connected to the server's. That one is then deleted. alice holds harbor in the release.
+func (s *studio) deleteReleaseBranch(connectCommand string) (bob, carol artist) {
 	alice, carol := s.joinWithClone("alice", "a"), s.joinWithClone("carol", "a")
 	alice.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release")
 	alice.submitTextFile("release.txt")
 	alice.runCausal("lock", harbor)
-	bob := s.joinWithClone("bob", "a")
+	carol.submitTextFile("main.txt")
+	bob = s.joinWithClone("bob", "a")
 	bob.Run("sh", "-c", "git switch release && git switch -c fix && "+connectCommand)
 	carol.Run("sh", "-c", "git push origin --delete fix && git switch -c fix")
-	carol.submitTextFile("carol.txt")
-	return bob
+	return bob, carol
 }
 
-func TestPushedBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
-	t.Parallel()
-	const checkout = "git push origin fix && git switch main && git branch -D fix && git switch fix && "
-	for name, command := range map[string]string{
-		"submit":              "git causal submit",
-		"stock push":          "git push -u origin fix",
-		"no upstream":         "git push origin fix",
-		"checkout and status": checkout + "git causal status",
-		"checkout and lock":   checkout + "git causal lock " + docks + " && git causal unlock " + docks,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			bob := s.reuseNameOfReleaseBranch(command)
-			bob.CommitFile("bob.txt", "bob\n")
+func TestBranchOfAnotherScopeCannotTakeTheNameOfADeletedBranch(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob, carol := s.deleteReleaseBranch(command)
 
-			bob.RunExpectingFailure("git causal lock", "git", "lfs", "lock", harbor)
-			bob.expectRefusal(exitUsage, "lock", harbor)
-			require.Contains(t, bob.runCausal("status"), "in scope release")
-			bob.runCure(bob.expectRefusal(exitUsage, "submit"))
+		carol.RunExpectingFailure("A deleted branch of scope release had the name fix", "git", "push", "-u", "origin", "fix")
+		carol.runCure(carol.expectRefusal(exitRefused, "lock", harbor))
+		require.Contains(s.t, carol.runCausal("lock", harbor), "scope default")
 
-			bob.expectRefusal(exitHeld, "lock", harbor)
-			require.Contains(t, bob.runCausal("submit"), "Branch fix-bob is in scope release")
-			s.expectLocks(harbor + ":alice")
-			bob.RunGit("fetch")
-			require.Equal(t, "bob", bob.RunGit("show", "origin/fix-bob:bob.txt"))
-			require.NotContains(t, bob.RunGit("ls-tree", "origin/fix"), "release.txt")
-		})
-	}
+		bob.RunGit("fetch", "--prune")
+		bob.expectRefusal(exitHeld, "lock", harbor)
+		require.Contains(s.t, bob.runCausal("status"), "in scope release")
+		bob.submitTextFile("bob.txt")
+		s.expectReleaseScope("fix")
+	}, "git causal submit", "git push origin fix", "git push origin fix && git switch main && git branch -D fix && git switch fix",
+		"git push -u origin fix && git commit --allow-empty -m Discarded && git reset --hard origin/fix")
 }
 
-func TestAdvisedRenameKeepsTheScopeThatAPushOptionChose(t *testing.T) {
+func TestNameThatIsCreatedAgainAtACommitOfBothScopesKeepsItsScope(t *testing.T) {
 	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release")
-	alice.runCausal("lock", harbor)
-	bob := s.joinWithClone("bob", "a")
-	bob.RunGit("switch", "-c", "fix")
-	bob.CommitFile("bob.txt", "bob\n")
-	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "fix")
-	alice.Run("sh", "-c", "git push origin :fix && git push origin main:refs/heads/fix")
+	bob, carol := s.joinWithClone("bob", "a"), s.joinWithClone("carol", "a")
+	bob.Run("sh", "-c", "git causal scope create release && git switch -c fix origin/release && git causal submit && git reset --hard origin/fix")
+	carol.Run("sh", "-c", "git push origin --delete fix && git push origin main:refs/heads/fix")
+	bob.RunGit("fetch")
 
-	bob.runCure(bob.expectRefusal(exitUsage, "lock", harbor))
+	bob.runCausal("lock", harbor)
 
-	bob.expectRefusal(exitHeld, "lock", harbor)
-	require.Contains(t, bob.runCausal("submit"), "Branch fix-bob is in scope release")
-	require.Equal(t, s.getTip("main"), s.getTip("release"))
+	require.Equal(t, "release", s.getLockScope(harbor))
 }
 
-func TestLocalBranchChangesItsScopeOnlyWithItsOrigin(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct{ command, expectedScope string }{
-		"new checkout":           {"git switch main && git branch -D fix && git switch fix", "default"},
-		"reset to pushed branch": {"git reset --hard origin/fix", "default"},
-		"reset to other trunk":   {"git switch -C fix origin/main", "default"},
-		"advised upstream":       {"git branch --set-upstream-to=origin/fix && git config --unset branch.fix.causalscope", "default"},
-		"child of pushed branch": {"git switch --no-track -c child origin/fix", "default"},
-		"child of reset branch":  {"git reset --hard origin/fix && git switch -c child", "default"},
-		"child of local branch":  {"git switch -c child", "release"},
-		"renamed":                {"git branch --move renamed", "release"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			bob := s.reuseNameOfReleaseBranch("git causal submit")
+func TestPushOptionMovesTheNameOfADeletedBranchToAnotherScope(t *testing.T) {
+	s := newStudio(t)
+	bob, carol := s.deleteReleaseBranch("git causal submit")
+	carol.Run("sh", "-c", listCures(carol.expectRefusal(exitRefused, "lock", harbor))[2])
 
-			bob.Run("sh", "-c", "git fetch && "+test.command)
+	bob.RunExpectingFailure("of another scope", "git", "lfs", "lock", docks)
+	bob.expectRefusal(exitRefused, "lock", docks)
+	bob.Run("sh", "-c", "git fetch && git reset --hard origin/fix")
 
-			bob.runCausal("lock", docks)
-			locks, _, err := s.NewClient("bob", "a").ListLocks(t.Context(), client.LockFilter{Owner: "bob"})
-			require.NoError(t, err)
-			require.Len(t, locks, 1)
-			require.Equal(t, test.expectedScope, locks[0].Scope)
-		})
-	}
+	bob.RunGit("lfs", "lock", docks)
+	require.Equal(t, api.DefaultScope, s.getLockScope(docks))
 }
 
 func TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
@@ -284,19 +346,17 @@ func TestProvisionalBranchDoesNotFollowItsNameIntoAnotherScope(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 			bob, carol := s.joinWithClone("bob", "c"), s.joinWithClone("carol", "a")
-			bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
+			bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix origin/release")
 			bob.CommitFile("bob.txt", "bob\n")
 			s.cutOffOfficeC(bob)
-			carol.RunGit("switch", "-c", "fix")
+			carol.RunGit("switch", "-c", "fix", "origin/main")
 			carol.submitTextFile("carol.txt")
 			require.Contains(t, bob.Run("sh", "-c", command+" 2>&1"), "provisional")
 			s.reconnectOfficeC()
 
 			bob.RunExpectingFailure("another branch named fix", "git", "causal", "lock", harbor)
-			bob.RunExpectingFailure("another branch named fix", "git", "causal", "submit")
+			bob.runCure(bob.RunExpectingFailure("another branch named fix", "git", "causal", "submit"))
 
-			bob.Run("sh", "-c", "git branch --move fix-bob && git branch --unset-upstream")
-			bob.runCausal("submit")
 			s.expectReleaseScope("fix-bob")
 			bob.RunGit("fetch")
 			require.Equal(t, "bob", bob.RunGit("show", "origin/fix-bob:bob.txt"))
@@ -311,44 +371,12 @@ func TestCopiedOrRenamedBranchJoinsTheScopeOfItsNewUpstream(t *testing.T) {
 		t.Run(option, func(t *testing.T) {
 			s := newStudio(t)
 			bob := s.joinWithClone("bob", "a")
-			bob.Run("sh", "-c", "git push -o scope=release origin main:refs/heads/release && git switch -c fix")
-			bob.submitTextFile("fix.txt")
+			bob.Run("sh", "-c", "git push -o scope=release origin main:refs/heads/release && git switch -c fix origin/main")
+			bob.runCausal("submit")
 
 			bob.Run("sh", "-c", "git branch "+option+" backport && git switch backport && git branch --set-upstream-to=origin/release")
 
 			require.Contains(t, bob.runCausal("lock", harbor), "scope release")
 		})
 	}
-}
-
-func TestResetBeforeTheReuseOfANameDoesNotChangeTheScope(t *testing.T) {
-	s := newStudio(t)
-	bob, carol := s.joinWithClone("bob", "a"), s.joinWithClone("carol", "a")
-	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix && git causal submit")
-	bob.CommitFile("discarded.txt", "discarded\n")
-	bob.RunGit("reset", "--hard", "origin/fix")
-	bob.submitTextFile("fix.txt")
-	carol.Run("sh", "-c", "git push origin --delete fix && git switch -c fix")
-	carol.submitTextFile("carol.txt")
-
-	bob.RunExpectingFailure("another branch named fix", "git", "causal", "lock", harbor)
-}
-
-func TestCloneDoesNotRecordTheScopeThatACutOffReplicaInfers(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	bob := s.joinWithClone("bob", "c")
-	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
-	s.cutOffOfficeC(bob)
-	_, err := s.NewClient("bob", "a").RegisterBranch(t.Context(),
-		api.RegisterBranchRequest{Name: "fix", Parent: "release", BaseRevision: bob.GetRevision("HEAD")})
-	require.NoError(t, err)
-	bob.CommitFile("fix.txt", "fix\n")
-	require.Contains(t, bob.RunGit("push", "-u", "origin", "fix"), "provisional")
-
-	s.reconnectOfficeC()
-
-	s.expectReleaseScope("fix")
-	bob.runCausal("lock", harbor)
-	require.Contains(t, bob.runCausal("status"), "in scope release")
 }

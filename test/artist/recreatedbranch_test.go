@@ -2,7 +2,6 @@ package artist_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,7 +10,7 @@ func TestDeletedBranchKeepsItsScopeAfterAnotherScopeMergedIt(t *testing.T) {
 	studio := newStudio(t)
 	bob := studio.joinWithClone("bob", "b")
 	bob.runCausal("scope", "create", "release")
-	studio.startBranch("carol", "props", "main")
+	bob.RunGit("push", "-o", "scope=default", "origin", "main:refs/heads/props")
 	alice := studio.joinWithClone("alice", "a")
 	alice.RunGit("switch", "props")
 	alice.edit(harbor, "harbor v1")
@@ -28,11 +27,8 @@ func TestDeletedBranchKeepsItsScopeAfterAnotherScopeMergedIt(t *testing.T) {
 
 // abandonReleaseBranch registers the local branch hotfix in a new scope release, and deletes it unpushed.
 func (a artist) abandonReleaseBranch() {
-	a = a.enter(".")
-	a.Environment = append(a.Environment, "GIT_COMMITTER_DATE="+time.Now().Add(-time.Hour).Format(time.RFC3339))
 	a.RunGit("push", "-o", "scope=release", "origin", "main:refs/heads/release")
-	a.RunGit("switch", "release")
-	a.RunGit("switch", "-c", "hotfix")
+	a.RunGit("switch", "-c", "hotfix", "origin/release")
 	require.Contains(a.t, a.runCausal("lock", docks), "scope release")
 	a.runCausal("unlock", docks)
 	a.RunGit("switch", "main")
@@ -46,7 +42,7 @@ func TestRegistrationOfAnotherUserDoesNotDecideTheScope(t *testing.T) {
 	bob := studio.joinWithClone("bob", "b")
 	bob.RunGit("switch", "-c", "hotfix")
 
-	require.Contains(t, bob.RunGit("push", "-u", "origin", "hotfix"), "Branch hotfix is in scope default.")
+	bob.runCure(bob.RunExpectingFailure("could join default or release", "git", "push", "-u", "origin", "hotfix"))
 	bob.expectRefusal(exitHeld, "lock", harbor)
 }
 
@@ -55,7 +51,7 @@ func TestReusedNameOfAnUnpushedBranchLocksInTheScopeOfItsNewParent(t *testing.T)
 	alice := studio.joinWithClone("alice", "a")
 	alice.abandonReleaseBranch()
 	studio.joinWithClone("carol", "c").runCausal("lock", harbor)
-	alice.RunGit("switch", "-c", "hotfix")
+	alice.RunGit("switch", "-c", "hotfix", "origin/main")
 
 	require.Contains(t, alice.expectRefusal(exitHeld, "lock", harbor), "carol")
 	require.Contains(t, alice.RunGit("push", "-u", "origin", "hotfix"), "Branch hotfix is in scope default.")
@@ -68,7 +64,9 @@ func TestStockRequestsIgnoreARegistrationWithAnotherHistory(t *testing.T) {
 	alice.edit(crate, "crate v1")
 	alice.RunGit("switch", "-c", "hotfix")
 
-	alice.RunExpectingFailure("Push it first", "git", "lfs", "lock", harbor)
+	alice.RunGit("lfs", "lock", harbor)
+
+	studio.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
 	require.Contains(t, alice.RunGit("push", "-u", "origin", "hotfix"), "Branch hotfix is in scope default.")
 }
 
@@ -76,9 +74,9 @@ func TestTwoUsersRegisterOneNameInDifferentScopes(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
 	alice.RunGit("push", "-o", "scope=release", "origin", "main:refs/heads/release")
-	alice.RunGit("switch", "--no-track", "-c", "hotfix", "origin/release")
+	alice.RunGit("switch", "-c", "hotfix", "origin/release")
 	alice.runCausal("lock", harbor)
-	bob.RunGit("switch", "-c", "hotfix")
+	bob.RunGit("switch", "-c", "hotfix", "origin/main")
 	require.Contains(t, bob.runCausal("lock", harbor), "scope default")
 	alice.CommitFile(harbor, "harbor fix")
 

@@ -2,14 +2,17 @@ package model_test
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
-// This file answers the two questions whose answer the model's users always know, and checks that each was needed.
+// This file answers the questions whose answer the model's users always know, and checks that each was needed.
 
 const (
 	// joinBranchLabel starts the advice that makes a pushed branch the upstream of a local one with its name.
-	joinBranchLabel     = "Or let your next submit add your branch's commits to that one"
+	joinBranchLabel = "Or let your next submit add your branch's commits to that one"
+	// defaultScopeLabel starts the advice that puts an unpushed branch into the scope of main, from which the users create all of them.
+	defaultScopeLabel   = "If it will land in default"
 	confirmChangesLabel = "Or, if you made these changes on purpose, confirm them"
 )
 
@@ -22,12 +25,19 @@ var (
 type localBranch struct{ clone, name string }
 
 // runJoiningBranch runs command, and answers once if it asks whether a pushed branch is the user's branch of that
-// name. It always is, because all users share one set of branches. The rules then judge the repeated command.
+// name, or for the scope of a new branch. It always is, because all users share one set of branches. The rules then judge the repeated command.
 // needless describes a question that the command should not have asked, or is empty.
 func (w *world) runJoiningBranch(actor *workingCopy, command string, environment ...string) (_ result, needless string) {
 	finished, needless := actor.runConfirmingChanges(command, environment...)
 	start := strings.Index(command, "git causal "+getProductVerb(finished.failedCommand))
 	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
+		if match[1] == defaultScopeLabel && finished.exitCode != 0 {
+			if w.tips[releaseBranch] == "" {
+				return finished, "for the scope of a branch, although only one scope is open"
+			}
+			// A stock push is repeated whole. It is idempotent after the advice, which has created the branch.
+			return actor.runConfirmingChanges(match[2]+" && "+command[max(start, 0):], environment...)
+		}
 		if match[1] != joinBranchLabel || start < 0 {
 			continue
 		}
@@ -115,5 +125,17 @@ func (w *world) recordAnswers(change transition) {
 		if tip != change.oldTips[branch] {
 			delete(w.separateBranches, localBranch{actor.commonDirectory, branch})
 		}
+		if change.oldTips[branch] == "" && slices.Contains(sharedBranches, branch) {
+			w.checkCreatedScope(branch, command)
+		}
+	}
+}
+
+// checkCreatedScope checks that branch, which command has just created, has the scope of any deleted branch of its name.
+func (w *world) checkCreatedScope(branch, command string) {
+	formerScope, scope := w.branchScopes[branch], w.observer.readScope(branch)
+	w.branchScopes[branch] = scope
+	if formerScope != "" && scope != formerScope && !strings.Contains(command, "scope=") {
+		w.report(ruleScopeChanged, "branch %s moved from scope %s to scope %s", branch, formerScope, scope)
 	}
 }

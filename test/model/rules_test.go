@@ -32,6 +32,8 @@ var (
 
 	// ruleForked: a shared tip has an asset twice, or two tips of a scope have diverged versions.
 	ruleForked = rule{"forked", 2}
+	// ruleScopeChanged: a deleted branch's name joined another scope without the push option that chooses one.
+	ruleScopeChanged = rule{"scope-changed", 2}
 	// ruleVanished: a shared tip lacks an asset, and nobody deleted that version.
 	ruleVanished = rule{"vanished", 2}
 	// ruleCopiedUnasked: git-causal or its advice left an asset twice in the working tree.

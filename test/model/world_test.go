@@ -41,6 +41,8 @@ type world struct {
 	tips map[string]string
 	// deletedBranches are the shared branches that were ever deleted.
 	deletedBranches set
+	// branchScopes has the last scope of each shared branch that a step has created.
+	branchScopes map[string]string
 	// separateBranches were not created from the pushed branch of their name, and their clone has not pushed it.
 	separateBranches map[localBranch]bool
 	// locks are the server's locks after the last command. lockHolders maps their ids to working copies' names.
@@ -86,7 +88,7 @@ func runSteps(cluster *cluster, totals *statistics, getStep func(*world) (step, 
 		contents: contentStore{byDigest: map[string]string{}}, observer: &observer{},
 		deletedBranches: set{}, lockHolders: map[string]string{}, editIDs: set{}, references: map[string]set{},
 		harmlessMerges: set{}, startTime: time.Now(), outcomes: map[int]stepOutcome{},
-		separateBranches: map[localBranch]bool{},
+		separateBranches: map[localBranch]bool{}, branchScopes: map[string]string{},
 	}
 	defer func() {
 		w.observer.stopReader()

@@ -47,6 +47,9 @@ func refuseTrunkDeletion(violation chain.Violation) *api.Refusal {
 func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
 	lines := []string{fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.",
 		violation.Branch, strings.Join(violation.ScopeChoices, " or "))}
+	if violation.Scope != "" {
+		lines[0] += " " + describeBoundName(violation)
+	}
 	if violation.OtherBranch != "" {
 		lines[0] += fmt.Sprintf(" It shares new commits with %s. Push one of them first, then repeat this push.", violation.OtherBranch)
 		for index, branch := range []string{violation.OtherBranch, violation.Branch} {

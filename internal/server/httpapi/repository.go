@@ -100,6 +100,12 @@ func (h *Handler) getBranch(call *exchange) (api.Branch, bool, error) {
 	return h.config.Repo.GetBranch(call.ctx, call.getRepoRequest(), call.getParameter("name"))
 }
 
+func (h *Handler) findParentBranch(call *exchange) (api.Branch, bool, error) {
+	return h.config.Repo.FindParentBranch(call.ctx, call.getRepoRequest(), api.RegisterBranchRequest{
+		Name: call.getParameter("name"), Parent: call.getParameter("parent"), BaseRevision: call.getParameter("base_revision"),
+	})
+}
+
 func (h *Handler) listScopes(call *exchange) (api.ScopeList, bool, error) {
 	return h.config.Repo.ListScopes(call.ctx, call.getRepoRequest())
 }

@@ -76,6 +76,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + repositoryRoot + "/unlanded/retract", accessWrite, gates.batch, serveUpdate(h, maxBatchBodySize, service.RetractUnlanded)},
 
 		{"GET " + repositoryRoot + "/branch", accessRead, gates.small, serveQuery(h.getBranch)},
+		{"GET " + repositoryRoot + "/branch/parent", accessRead, gates.small, serveQuery(h.findParentBranch)},
 		{"POST " + repositoryRoot + "/branches", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.RegisterBranch)},
 		{"POST " + repositoryRoot + "/branches/drop-private", accessWrite, gates.small, serveUpdate(h, maxSmallBodySize, service.DropPrivateBranch)},
 		{"GET " + repositoryRoot + "/scopes", accessRead, gates.batch, serveQuery(h.listScopes)},

@@ -20,7 +20,7 @@ func (s *session) readBranch(refName string) (api.Branch, error) {
 	branch, err := s.findBranch(refName)
 	reply := api.Branch{Name: state.GetBranchName(refName), Scope: branch.Scope}
 	if ref, exists := s.keys.Ref(refName).Get(s.reader); exists {
-		reply.Tip = ref.Tip.String()
+		reply.Tip, reply.Namesake = ref.Tip.String(), s.findDivergedNamesake(reply.Name, branch.Scope)
 	} else if !branch.Base.IsZero() {
 		reply.Parent, reply.BaseRevision = branch.Parent, branch.Base.String()
 	}
@@ -92,17 +92,12 @@ func (s *session) registerBranch(refName string, body api.RegisterBranchRequest)
 	if base.IsZero() {
 		return api.Refusef(api.CodeInvalid, "Registering a branch needs its base revision.")
 	}
-	name, parentScope := state.GetBranchName(refName), ""
-	if body.Parent != "" && !s.matchesPattern(s.txn, name) {
-		parent, err := s.findBranch(getBranchRef(body.Parent))
-		if err != nil {
-			return err
-		}
-		parentScope = parent.Scope
-	}
-	scopeName, err := rules.ChooseScope(name, base, parentScope)
+	name := state.GetBranchName(refName)
+	s.keys.Patterns().Require(s.txn)
+	s.keys.FormerBranch(refName).Require(s.txn)
+	scopeName, err := s.chooseScope(rules, name, body.Parent, base)
 	if err != nil {
-		return s.explainViolations(err)
+		return s.explainScopeChoice(name, err)
 	}
 	switch scope := s.requireScope(scopeName); {
 	case scope.Name == "":

@@ -142,7 +142,11 @@ func (l ledger) ListScopePatterns() ([]chain.ScopePattern, error) {
 func (l ledger) GetBranch(name string) (chain.Branch, bool, error) {
 	branch, exists := l.readBranchRecord(l.reader, state.BranchPrefix+name, l.request.Caller.Name)
 	ref, _ := l.keys.Ref(state.BranchPrefix + name).Get(l.reader)
-	return chain.Branch{Scope: branch.Scope, Tip: cmp.Or(l.baseTips[state.BranchPrefix+name], ref.Tip), Base: branch.Base}, exists, nil
+	converted := chain.Branch{Scope: branch.Scope, Tip: cmp.Or(l.baseTips[state.BranchPrefix+name], ref.Tip), Base: branch.Base}
+	if converted.Tip.IsZero() {
+		converted.FormerScope = l.getFormerScope(state.BranchPrefix + name)
+	}
+	return converted, exists, nil
 }
 
 func (l ledger) ListBranchTips(scope string) ([]oid.ID, error) {

@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base32"
@@ -95,14 +94,21 @@ func evaluateLock(
 	}
 	checks := newLockChecks(paths)
 	reply, err = runUpdateOnce(request, body, runUpdate, func(current *session) (api.LockList, error) {
-		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
+		branch, err := current.selectLockBranch(body)
+		if err != nil {
+			return api.LockList{}, err
+		}
+		origin, err := current.openWorkingCopy(branch, body.BaseRevision)
 		if err != nil {
 			return api.LockList{}, err
 		}
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		if err := origin.checkSenderScope(paths, cmp.Or(body.ExpectedScope, request.Sender.Scope)); err != nil {
+		if err := origin.checkSenderScope(paths); err != nil {
+			return api.LockList{}, err
+		}
+		if err := origin.checkBaseScope(); err != nil {
 			return api.LockList{}, err
 		}
 		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)

@@ -58,8 +58,7 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter api.Loc
 	}
 	_, isStale, err = queryLocks(ctx, s, request, func(current *session) (struct{}, error) {
 		if filter.Scope == "" && filter.Branch != "" {
-			branch, _ := current.readBranchRecord(current.reader, getBranchRef(filter.Branch), request.Caller.Name)
-			filter.Scope = branch.Scope
+			filter.Scope = current.getNameScope(filter.Branch)
 		}
 		listing := LockListing{Scope: filter.Scope, Sequence: current.view.GetSequence(), Files: current.filterLocks(filter, key)}
 		listing.current, listing.MayOmitLocks = current, current.hasWithdrawableLock()

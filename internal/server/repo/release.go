@@ -106,10 +106,8 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 		s.appendAudit(api.AuditEntry{Action: ActionForceRelease, Scope: held.Scope, Path: held.Path, Subject: held.Lock.Holder, Detail: body.Reason})
 	}
 	if branch := s.request.ReleaseBranch; branch != "" {
-		if scope := s.getPushedScope(branch); scope != "" && scope != held.Scope {
-			return api.Refusef(api.CodeForbidden,
-				"Your lock of %s is in scope %s, and branch %s is in scope %s.\nRelease it all the same:  git lfs unlock --force --id %s",
-				explain.FormatName(held.Path), held.Scope, explain.FormatName(state.GetBranchName(branch)), scope, held.Lock.ID)
+		if err := s.checkReleaseBranch(branch, held); err != nil {
+			return err
 		}
 	}
 	s.endLock(held.FileID, held.File)

@@ -9,11 +9,14 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/state"
 )
 
-// Git LFS names a branch, and the server may know another branch or a registration by that name.
-// The credential helper therefore says what a new branch was created from.
+// Git LFS names a branch's upstream, or a name that the server may know as another branch or not at all.
+// The credential helper therefore adds api.Sender.NewBranch, whose scope chooseScope decides.
+
+// detachedName is the value of api.Sender.NewBranch for a detached HEAD.
+const detachedName = "HEAD"
 
 // FindSenderScope returns the scope of request.Sender.NewBranch, or "" if that is ambiguous or does not exist yet.
 // Git LFS releases the lock of path that it finds there, so FindSenderScope refuses if the caller may mean another one.
@@ -23,97 +26,91 @@ func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevi
 		return "", err
 	}
 	scope, _, err := query(ctx, s, request, func(current *session) (string, error) {
-		rules, objects, err := current.openRules(nil)
+		rules, base, err := current.openRulesAtBase(baseRevision)
 		if err != nil {
 			return "", err
 		}
-		// A restore can drop the base revision, which must not prevent an unlock.
-		base, err := objects.resolveBase(baseRevision)
-		if err != nil && api.GetCode(err) != api.CodeInvalid {
+		name := request.Sender.NewBranch
+		scope, err := current.chooseScope(rules, name, request.Sender.Upstream, base)
+		if _, isRefusal := errors.AsType[*chain.Refusal](err); err != nil && !isRefusal {
 			return "", err
 		}
-		scope, _, err := current.findSenderScope(rules, base)
-		if err != nil || scope == "" {
-			return "", err
+		stored, exists := current.keys.Scope(scope).Get(current.reader)
+		if pushedScope := current.getPushedScope(name); exists && (pushedScope == "" || pushedScope == scope) {
+			return scope, nil
 		}
-		return scope, current.checkLookupScope(objects, scope, base, path)
+		return stored.Name, current.refuseLookupOfOwnLock(name, path)
 	})
 	return scope, err
 }
 
-// checkLookupScope refuses if the caller holds path, and the sender's branch name or detached base also fits another scope than scope.
-func (s *session) checkLookupScope(objects *history, scope string, base oid.ID, path string) error {
-	sender, user := s.request.Sender, s.request.Caller.Name
-	named, _ := s.readBranchRecord(s.reader, getBranchRef(sender.NewBranch), user)
-	isAmbiguous := named.Scope != "" && named.Scope != scope
+// refuseLookupOfOwnLock returns nil unless the caller holds path in any scope.
+func (s *session) refuseLookupOfOwnLock(branch, path string) error {
 	var advice strings.Builder
-	for file := range s.filterLocks(api.LockFilter{Owner: user}, filekey.FromPath(path)) {
+	for file := range s.filterLocks(api.LockFilter{Owner: s.request.Caller.Name}, filekey.FromPath(path)) {
 		advice.WriteString("\nRelease your lock in scope " + explain.FormatName(file.Scope) + ":  git lfs unlock --id " + file.Lock.ID)
-		if isAmbiguous || file.Scope == scope || sender.NewBranch != "HEAD" || sender.Parents != "" || base.IsZero() {
-			continue
-		}
-		stored, _ := s.keys.Scope(file.Scope).Get(s.reader)
-		if trunk, exists := s.keys.Ref(stored.Trunk).Get(s.reader); exists {
-			var err error
-			if isAmbiguous, err = objects.IsAncestor(base, trunk.Tip); err != nil {
-				return err
-			}
-		}
 	}
-	if !isAmbiguous || advice.Len() == 0 {
+	if advice.Len() == 0 {
 		return nil
 	}
 	return api.Refusef(api.CodeAmbiguousScope, "The scope of %s is ambiguous, so the path does not identify a lock.%s",
-		explain.FormatName(sender.NewBranch), advice.String())
+		explain.FormatName(branch), advice.String())
 }
 
-// findSenderScope returns "" for a scope that is ambiguous or does not exist yet, and if neither a parent nor base is known.
-func (s *session) findSenderScope(rules chain.Rules, base oid.ID) (scope string, isAmbiguous bool, err error) {
-	name := s.request.Sender.NewBranch
-	if pushedScope := s.getPushedScope(name); pushedScope != "" && (name == api.DefaultBranch || s.matchesPattern(s.reader, name)) {
-		return pushedScope, false, nil // Such a name takes precedence over the parents.
+// checkReleaseBranch refuses the release of a lock that a clone without setup has looked up in all scopes,
+// unless the branch that it names is in the lock's scope, or the caller can mean no other scope.
+func (s *session) checkReleaseBranch(branch string, held *state.VersionedFile) error {
+	problem := "the server does not know the scope of " + explain.FormatName(state.GetBranchName(branch))
+	switch scope := s.getNameScope(branch); {
+	case scope == held.Scope, scope == "" && !s.hasOtherOpenScope(held.Scope):
+		return nil
+	case scope != "":
+		problem = "branch " + explain.FormatName(state.GetBranchName(branch)) + " is in scope " + scope
 	}
-	for parent := range strings.FieldsSeq(s.request.Sender.Parents) {
-		if scope = s.getPushedScope(parent); scope != "" {
-			break
-		}
-	}
-	isNameFree := name != "HEAD" && s.getPushedScope(name) == ""
-	switch {
-	case isNameFree && s.matchesPattern(s.reader, name):
-		scope, err = rules.ChooseScope(name, base, "")
-	case scope != "" || base.IsZero():
-	case isNameFree:
-		scope, err = rules.ChooseScope(name, base, "")
-	default:
-		scope, err = rules.InheritScope(name, base)
-	}
-	if _, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal {
-		return "", true, nil
-	}
-	stored, _ := s.keys.Scope(scope).Get(s.reader)
-	return stored.Name, false, err
+	return api.Refusef(api.CodeForbidden, "Your lock of %s is in scope %s, and %s.\nRelease it all the same:  git lfs unlock --force --id %s",
+		explain.FormatName(held.Path), held.Scope, problem, held.Lock.ID)
 }
 
-// getPushedScope returns "" unless name is a pushed branch.
-func (s *session) getPushedScope(name string) string {
-	if branch, _ := s.keys.Branch(getBranchRef(name)).Get(s.reader); branch.Base.IsZero() {
-		return branch.Scope
+// hasOtherOpenScope reports whether a new branch can join a scope other than name.
+func (s *session) hasOtherOpenScope(name string) bool {
+	for scope := range s.keys.Scopes().Scan(s.view) {
+		if scope.Name != name && !scope.IsArchived && !chain.IsRescueBranch(state.GetBranchName(scope.Trunk)) {
+			return true
+		}
 	}
-	return ""
+	return false
 }
 
-// checkSenderScope refuses to lock paths in another scope than that of the sender's new branch,
-// or on a pushed branch that is not in expectedScope, if that is set.
-func (w *workingCopy) checkSenderScope(paths []string, expectedScope string) error {
-	if expectedScope == "" || expectedScope == w.scope || w.getPushedScope(w.branch) == "" {
-		if w.request.Sender.NewBranch == "" {
-			return nil
-		}
-		scope, isAmbiguous, err := w.findSenderScope(w.rules, w.base)
-		if err != nil || !isAmbiguous && (scope == "" || scope == w.scope) {
-			return err
-		}
+// selectLockBranch returns the branch on which to evaluate body. That is the sender's branch
+// if it is unpushed, which is then registered, so that its first push joins the scope of its locks.
+func (s *session) selectLockBranch(body api.LockRequest) (string, error) {
+	name, upstream := s.request.Sender.NewBranch, s.request.Sender.Upstream
+	if name == "" || name == detachedName || body.BaseRevision == "" || s.getPushedScope(name) != "" {
+		return body.Branch, nil
+	}
+	if upstream == name {
+		upstream = ""
+	}
+	refName := getBranchRef(name)
+	registered, _ := s.readBranchRecord(s.txn, refName, s.request.Caller.Name)
+	if registered.Parent == upstream && registered.Base.String() == body.BaseRevision {
+		return name, nil
+	}
+	if err := validateRefName(refName); err != nil {
+		return "", err
+	}
+	return name, s.registerBranch(refName, api.RegisterBranchRequest{Parent: upstream, BaseRevision: body.BaseRevision})
+}
+
+// checkSenderScope refuses to lock paths if the sender's branch shares only its name with a pushed one, unless both have w.scope.
+func (w *workingCopy) checkSenderScope(paths []string) error {
+	sender := w.request.Sender
+	if sender.NewBranch == "" || w.getPushedScope(sender.NewBranch) == "" {
+		return nil
+	}
+	scope, err := w.chooseScope(w.rules, sender.NewBranch, sender.Upstream, w.base)
+	if _, isRefusal := errors.AsType[*chain.Refusal](err); !isRefusal && (err != nil || scope == w.scope) {
+		return err
 	}
 	if !w.isCurrent() {
 		return errNeedsCurrentView

@@ -150,8 +150,8 @@ func (w *workingCopy) isBehind(check chain.LockCheck) bool {
 }
 
 // isBaseBehind reports whether the working copy lacks the head. Without a base
-// revision it can only tell that the user's last contact preceded the edit. A
-// user without any contact has no working copy that the server knows of.
+// revision it can only tell that the user's last contact preceded the edit. A user
+// without any recorded contact may have cloned from a cut-off replica, so they count as behind.
 func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	head := check.Record.Head
 	if !w.base.IsZero() || head.IsBase() || head.Author == w.request.Caller.Name {
@@ -159,7 +159,7 @@ func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	}
 	editSequence := w.getFileID(check.File).Link(head.Index).GetVersion(w.reader)
 	contactSequence := w.keys.LastContact(w.request.Caller.Name).GetVersion(w.reader)
-	return contactSequence != 0 && contactSequence < editSequence
+	return contactSequence < editSequence
 }
 
 // renderHead says where a deleted file went only if the working copy lacks the

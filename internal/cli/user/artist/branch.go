@@ -1,7 +1,6 @@
 package artist
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -49,164 +48,55 @@ func describeUnfinished(operation string) string {
 	return "A git " + operation + " is unfinished in this working copy."
 }
 
-// findBranch returns the current branch as the server knows it. For a branch
-// that it does not know, or whose name a branch of another scope has, the result is the branch whose scope it would join.
+// findBranch returns the current branch as the server knows it. For a branch that it does not know,
+// or whose name a branch of another scope has, the result is a pushed branch of the scope that it would join.
 func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) { //nolint:unparam // It has the results of GetBranch.
-	if branch, isStale, err = s.findBranchByName(ctx); err != nil || branch.Name == "" || branch.Name != s.workingCopy.Branch {
-		return branch, isStale, err
-	}
-	if isSame, err := s.isCurrentBranch(ctx, branch); err != nil || isSame {
-		if err == nil && !isStale {
-			s.recordScope(ctx, branch)
-		}
-		return branch, isStale, err
-	}
-	parent, _, err := s.findPushedParent(ctx, branch.Name)
-	if err != nil || parent.Name == "" || parent.Scope == branch.Scope {
-		return branch, isStale, err
-	}
-	return parent, isStale, nil
+	return s.findNamedBranch(ctx, s.workingCopy.Branch)
 }
 
-// findBranchByName is findBranch, except that it returns any pushed branch of the current branch's name.
-func (s *Session) findBranchByName(ctx context.Context) (branch api.Branch, isStale bool, err error) {
-	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
+// findNamedBranch is findBranch for the local branch name, on which HEAD is based. name is "" for a detached HEAD.
+func (s *Session) findNamedBranch(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
+	unpushed := s.newRegistration(name)
+	if name == "" {
+		return s.server.FindParentBranch(ctx, unpushed)
+	}
 	branch, isStale, err = s.early.getBranch(ctx, name)
-	switch {
-	case api.GetCode(err) == api.CodeUnknownBranch:
-		return s.findPushedParent(ctx, name)
-	case err == nil && branch.Tip == "" && !s.workingCopy.SharedBase.IsZero():
-		branch, err = s.updateRegistration(ctx, branch, isStale)
+	if err == nil && branch.Tip == "" && isRegisteredAs(branch, unpushed) {
+		return branch, isStale, nil
 	}
-	return branch, isStale, err
-}
-
-// updateRegistration registers the current branch again if its parent or base revision differs from those of
-// registered, which may describe a deleted branch of the same name. If the replica cannot store that, the
-// result is registered or the parent, whichever has the parent's scope.
-func (s *Session) updateRegistration(ctx context.Context, registered api.Branch, isStale bool) (api.Branch, error) {
-	parent, _, err := s.findPushedParent(ctx, registered.Name)
-	request := s.newRegistration(parent)
-	if err != nil || request.Parent == registered.Parent && request.BaseRevision == registered.BaseRevision {
-		return registered, err
-	}
-	if !isStale {
-		branch, err := s.server.RegisterBranch(ctx, request)
-		if err == nil && branch.Scope != registered.Scope {
-			s.reportScope(branch)
-		}
-		if api.GetCode(err) == "" {
-			return branch, err
-		}
-	}
-	if parent.Scope == registered.Scope {
-		return registered, nil
-	}
-	return parent, nil
-}
-
-// newRegistration omits a private carry from the base revision, because the branch may be pushed without it.
-func (s *Session) newRegistration(parent api.Branch) api.RegisterBranchRequest {
-	return api.RegisterBranchRequest{Name: s.workingCopy.Branch, Parent: parent.Name, BaseRevision: formatID(s.workingCopy.SharedBase)}
-}
-
-// findRememberedTrunk returns the trunk of the scope that name had before its deletion on the server, or "".
-// The fork point would give another scope, if only that one has merged the branch.
-func (s *Session) findRememberedTrunk(ctx context.Context, name string) (string, error) {
-	if s.workingCopy.GetUpstream(name) != name {
-		return "", nil
-	}
-	ledger, err := s.store.ReadLedger()
-	if err != nil {
-		return "", err
-	}
-	return s.findTrunkUnlessReset(ctx, name, cmp.Or(s.workingCopy.GetExpectedScope(name), ledger.Scopes[name]))
-}
-
-// findTrunkUnlessReset returns the trunk of scopeName, or "" if there is none or the local branch name was reset to other history.
-func (s *Session) findTrunkUnlessReset(ctx context.Context, name, scopeName string) (string, error) {
-	if scopeName == "" {
-		return "", nil
-	}
-	if origin, err := s.workingCopy.ReadBranchOrigin(ctx, name); err != nil || origin.IsReset {
-		return "", err
-	}
-	list, _, err := s.server.ListScopes(ctx)
-	for _, scope := range list.Scopes {
-		if scope.Name == scopeName {
-			return scope.Trunk, err
-		}
-	}
-	return "", err
-}
-
-// maxParentDepth bounds the search through branches that were created from
-// other unpushed branches.
-const maxParentDepth = 8
-
-// findPushedParent returns the nearest branch that name descends from and that
-// is pushed, or else the default branch. For a deleted branch, it is the trunk of its former scope.
-func (s *Session) findPushedParent(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
-	trunk, err := s.findRememberedTrunk(ctx, name)
-	if err != nil {
-		return branch, false, err
-	}
-	if trunk != "" {
-		if branch, isStale, err = s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
+	if err == nil && branch.Tip != "" {
+		if isConnected, err := isConnectedBranch(ctx, s.workingCopy, name, branch.Tip); err != nil || isConnected {
 			return branch, isStale, err
 		}
-	}
-	localNames := []string{name}
-	for range maxParentDepth {
-		origin, err := s.workingCopy.ReadBranchOrigin(ctx, name)
-		if err != nil {
-			return branch, false, err
-		}
-		if name = origin.Parent; name == "" {
-			break
-		}
-		if !origin.IsParentRemote {
-			localNames = append(localNames, name)
-		}
-		if branch, isStale, err = s.server.GetBranch(ctx, name); isUnpushedBranch(branch, err) {
-			continue
-		}
+		// The base revision is only the merge base with that other branch.
+		forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
 		if err != nil {
 			return branch, isStale, err
 		}
-		return s.applyScopeRecord(ctx, localNames, branch, isStale)
+		unpushed.BaseRevision = formatID(forkPoint)
+	} else if !isUnpushedBranch(branch, err) {
+		return branch, isStale, err
 	}
-	// Without a known parent, the branches that contain the fork point decide.
-	branch, isStale, err = s.server.GetBranch(ctx, api.DefaultBranch)
-	branch.Name = ""
-	return branch, isStale, err
+	parent, isParentStale, err := s.server.FindParentBranch(ctx, unpushed)
+	if err == nil && branch.Tip != "" && parent.Scope == branch.Scope {
+		return branch, isStale, nil
+	}
+	return parent, isParentStale, err
 }
 
-// applyScopeRecord returns parent, unless the scope record of one of localNames proves that parent has only
-// taken the name of their origin. The result is then the trunk of the recorded scope.
-func (s *Session) applyScopeRecord(ctx context.Context, localNames []string, parent api.Branch, isStale bool) (api.Branch, bool, error) {
-	index := slices.IndexFunc(localNames, func(name string) bool { return s.workingCopy.GetScopeRecord(name).Branch == parent.Name })
-	if index < 0 {
-		return parent, isStale, nil
+// newRegistration describes the local branch name to the server. It omits a private
+// carry from the base revision, because the branch may be pushed without it.
+func (s *Session) newRegistration(name string) api.RegisterBranchRequest {
+	request := api.RegisterBranchRequest{Name: name, BaseRevision: formatID(s.workingCopy.SharedBase)}
+	if upstream := s.workingCopy.GetUpstream(name); upstream != name {
+		request.Parent = upstream
 	}
-	name := localNames[index]
-	scope := s.workingCopy.GetScopeRecord(name).Scope
-	if scope == parent.Scope {
-		return parent, isStale, nil
-	}
-	if name == parent.Name {
-		if isReset, err := s.isResetToPushedBranch(ctx, parent); err != nil || isReset {
-			return parent, isStale, err
-		}
-	}
-	trunk, err := s.findTrunkUnlessReset(ctx, name, scope)
-	if err != nil || trunk == "" {
-		return parent, isStale, err
-	}
-	if branch, isTrunkStale, err := s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
-		return branch, isTrunkStale, err
-	}
-	return parent, isStale, nil
+	return request
+}
+
+// isRegisteredAs reports false if registered is outdated, or describes a deleted local branch of the same name.
+func isRegisteredAs(registered api.Branch, request api.RegisterBranchRequest) bool {
+	return request.BaseRevision == "" || request.Parent == registered.Parent && request.BaseRevision == registered.BaseRevision
 }
 
 // isUnpushedBranch reports whether the result of GetBranch is an unknown branch or only a registration.
@@ -216,30 +106,33 @@ func isUnpushedBranch(branch api.Branch, err error) bool {
 
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
-	branch, isStale, err := s.findBranchByName(ctx)
-	if err != nil {
-		return branch, err
-	}
-	if branch.Name == s.workingCopy.Branch {
-		if err = s.refuseNameCollision(ctx, branch); err == nil && !isStale {
-			s.recordScope(ctx, branch)
+	request := s.newRegistration(s.workingCopy.Branch)
+	known, _, err := s.early.getBranch(ctx, request.Name)
+	switch {
+	case isUnpushedBranch(known, err):
+		if err == nil && isRegisteredAs(known, request) {
+			return known, nil
 		}
-		return branch, err
+	case err != nil:
+		return known, err
+	default:
+		return known, s.refuseNameCollision(ctx, known)
 	}
-	if isStale { // A stale replica may lack the real parent, and another one can be in the wrong scope.
-		return branch, errStale
+	// A replica without a majority refuses a registration only after a timeout. The registration repeats any other refusal.
+	if parent, isStale, err := s.server.FindParentBranch(ctx, request); err == nil && isStale {
+		if parent.Scope == known.Scope {
+			return known, nil
+		}
+		return parent, errStale
 	}
-	if branch, err = s.server.RegisterBranch(ctx, s.newRegistration(branch)); err == nil {
+	branch, err := s.server.RegisterBranch(ctx, request)
+	if err == nil && branch.Scope != known.Scope {
 		s.reportScope(branch)
 	}
-	return branch, err
-}
-
-// recordScope stores the scope of branch, which isCurrentBranch has accepted, unless it is only registered.
-func (s *Session) recordScope(ctx context.Context, branch api.Branch) {
-	if branch.Tip != "" {
-		s.workingCopy.RecordScope(ctx, branch.Name, branch.Scope)
+	if err == nil {
+		err = s.refuseNameCollision(ctx, branch) // Another user may have pushed that name meanwhile.
 	}
+	return branch, err
 }
 
 func (s *Session) reportScope(branch api.Branch) {

@@ -21,20 +21,20 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
 	sender.ReplicaMicroseconds = origin.ReplicaMicroseconds.Load()
-	sender.Upstream = cmp.Or(workingCopy.GetUpstream(workingCopy.Branch), workingCopy.Branch)
-	if sender.Upstream == workingCopy.Branch {
-		sender.Scope = workingCopy.GetExpectedScope(workingCopy.Branch)
+	name := workingCopy.GetOperationBranch()
+	sender.Upstream = cmp.Or(workingCopy.GetUpstream(name), name)
+	isConnected, err := isConnectedBranch(ctx, workingCopy, name, "")
+	switch {
+	case workingCopy.Branch == "":
+		sender.NewBranch = "HEAD"
+		if isConnected {
+			sender.Upstream = name
+		}
+	case !isConnected:
+		sender.NewBranch = name
 	}
-	var err error
-	if sender.NewBranch, sender.Parents, err = describeNewBranch(ctx, workingCopy); err != nil {
-		return sender, err
-	}
-	if workingCopy.Branch == "" || workingCopy.GetUpstream(workingCopy.Branch) == workingCopy.Branch {
-		return sender, nil // Git LFS names this branch itself.
-	}
-	pushedTip, err := workingCopy.ResolveCommit(ctx, workingCopy.GetTrackingRef(workingCopy.Branch))
-	if !pushedTip.IsZero() {
-		sender.Branch, sender.Scope = workingCopy.Branch, workingCopy.GetExpectedScope(workingCopy.Branch)
+	if workingCopy.Branch != "" && workingCopy.GetUpstream(name) != name && (isConnected || !workingCopy.TrackingTip.IsZero()) {
+		sender.Branch = name
 	}
 	return sender, err
 }

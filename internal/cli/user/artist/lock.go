@@ -323,7 +323,6 @@ func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func
 func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
 	defer s.reporter.StartSpinner("Locking", len(request.Paths))()
 	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
-	request.ExpectedScope = s.workingCopy.GetExpectedScope(request.Branch)
 	locks, err := s.sendLockRequest(ctx, request)
 	// A restore from a backup can drop the carry that the clone takes for its base revision.
 	isOnCarry := s.base != s.workingCopy.SharedBase && request.BaseRevision == s.getBaseRevision()
@@ -332,19 +331,14 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 		request.BaseRevision = s.getBaseRevision()
 		locks, err = s.sendLockRequest(ctx, request)
 	}
-	isOtherScope := api.GetCode(err) == api.CodeAmbiguousScope && request.ExpectedScope != ""
-	if (isOtherScope || api.GetCode(err) == api.CodeUnknownBranch) && !s.base.IsZero() {
+	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
 		if _, err = s.registerBranch(ctx); err == nil {
 			s.early.discard()
-			request.ExpectedScope = s.workingCopy.GetExpectedScope(request.Branch)
 			locks, err = s.sendLockRequest(ctx, request)
 		}
 	}
 	if err != nil || len(locks) == 0 {
 		return locks, err
-	}
-	if request.ExpectedScope == "" && s.workingCopy.GetUpstream(request.Branch) == request.Branch {
-		s.workingCopy.RecordScope(ctx, request.Branch, locks[0].Scope)
 	}
 	return locks, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
 		for _, lock := range locks {

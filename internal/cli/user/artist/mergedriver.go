@@ -201,14 +201,6 @@ func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
 
 // findOperationBranch is findBranch for a working copy that may be in a rebase, where HEAD is detached.
 func (s *Session) findOperationBranch(ctx context.Context) (api.Branch, error) {
-	name := s.workingCopy.GetOperationBranch()
-	if name == s.workingCopy.Branch {
-		branch, _, err := s.findBranch(ctx)
-		return branch, err
-	}
-	branch, _, err := s.server.GetBranch(ctx, name)
-	if api.GetCode(err) == api.CodeUnknownBranch {
-		branch, _, err = s.findPushedParent(ctx, name)
-	}
+	branch, _, err := s.findNamedBranch(ctx, s.workingCopy.GetOperationBranch())
 	return branch, err
 }

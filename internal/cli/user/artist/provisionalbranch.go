@@ -1,9 +1,7 @@
 package artist
 
 import (
-	"cmp"
 	"context"
-	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -32,39 +30,35 @@ func (s *Session) fetchTipIfListed(ctx context.Context, name string) (tip oid.ID
 	return tip
 }
 
-// findParentScope returns the scope that a registration would give the current branch, or "" if its history decides.
-// It refuses if the replica has never had a parent that this clone has fetched, which may be in another scope.
+// findParentScope returns the scope of the current branch's upstream, or "" if its name or history decides.
+// It refuses if the replica has never had an upstream that this clone has fetched, which may be in another scope.
 func (s *Session) findParentScope(ctx context.Context) (string, error) {
-	name := s.workingCopy.Branch
-	parent, _, err := s.findPushedParent(ctx, name)
+	request := s.newRegistration(s.workingCopy.Branch)
+	if request.Parent == "" {
+		return "", nil
+	}
+	upstream, _, err := s.server.GetBranch(ctx, request.Parent)
+	if !isUnpushedBranch(upstream, err) {
+		return upstream.Scope, err
+	}
+	// A branch with a remote-tracking ref of its own has been pushed, so its scope is decided.
+	if !s.workingCopy.TrackingTip.IsZero() || !s.fetchTipIfListed(ctx, request.Parent).IsZero() {
+		return "", nil
+	}
+	if err := s.requireDeletedParent(ctx, request.Parent); err != nil {
+		return "", err
+	}
+	parent, _, err := s.server.FindParentBranch(ctx, request)
 	if api.GetCode(err) == api.CodeUnknownBranch {
 		return "", nil // The repository has no branch.
 	}
-	if err != nil {
-		return "", err
-	}
-	localParent, originError := s.workingCopy.FindParentBranch(ctx, name)
-	parents, isPushed, err := listParents(ctx, s.workingCopy, localParent)
-	if err := cmp.Or(originError, err); err != nil {
-		return "", err
-	}
-	// A branch with a remote-tracking ref of its own has been pushed, so its scope is decided.
-	fetchedParent := parents[strings.LastIndexByte(parents, ' ')+1:]
-	if isPushed && fetchedParent != parent.Name && s.workingCopy.TrackingTip.IsZero() && s.fetchTipIfListed(ctx, fetchedParent).IsZero() {
-		if err := s.requireDeletedParent(ctx, fetchedParent); err != nil {
-			return "", err
-		}
-	}
-	if parent.Name == "" {
-		return "", nil
-	}
-	return parent.Scope, nil
+	return parent.Scope, err
 }
 
 // requireDeletedParent refuses unless the replica, which lacks the branch parent, once had this clone's tip of it there.
 func (s *Session) requireDeletedParent(ctx context.Context, parent string) error {
 	tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(parent))
-	if err != nil {
+	if err != nil || tip.IsZero() {
 		return err
 	}
 	if former, err := s.selectFormerCommits(ctx, parent, []oid.ID{tip}); err != nil || len(former) > 0 {

@@ -26,7 +26,7 @@ func recordUpdates(store *lockview.Store, reporter Reporter, report remote.PushR
 			}
 			if branch, isBranch := strings.CutPrefix(update.Ref, api.BranchRefPrefix); isBranch {
 				scope, createsScope := report.GetScope(branch)
-				update.Scope, update.CreatesScope = cmp.Or(scope, ledger.Scopes[branch]), createsScope
+				update.Scope, update.CreatesScope = cmp.Or(report.FindNewBranchScope(branch), scope, ledger.Scopes[branch]), createsScope
 			}
 			update.Acknowledgement, update.Options, update.Time = acknowledgement, report.ListChoices(), time.Now()
 			record.AddUpdate(update)
@@ -57,11 +57,6 @@ func reportRecordFailure(reporter Reporter, err error) {
 // recordAcceptedPush records request, which the server has accepted.
 func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult) {
 	report := remote.PushReport{Options: request.Options, Messages: result.Messages}
-	if branch, isBranch := strings.CutPrefix(request.Ref, api.BranchRefPrefix); isBranch && branch == s.workingCopy.Branch {
-		s.workingCopy.RecordScope(ctx, branch, report.FindNewBranchScope(branch))
-	} else {
-		recordNewBranchScope(ctx, s.workingCopy, report, request.Ref, request.Commit.String())
-	}
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
 		accepted := remote.AcceptedRef{Source: request.Commit.String(), Ref: request.Ref, OldTip: request.ReplacedTip}
@@ -72,17 +67,7 @@ func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushR
 	}
 }
 
-// recordNewBranchScope stores the scope of ref, if the push of report has created it from source, the tip of the local branch of that name.
-func recordNewBranchScope(ctx context.Context, workingCopy *workcopy.Copy, report remote.PushReport, ref, source string) {
-	branch, isBranch := strings.CutPrefix(ref, api.BranchRefPrefix)
-	if scope := report.FindNewBranchScope(branch); isBranch && scope != "" {
-		if tip, _ := workingCopy.ResolveCommit(ctx, ref); tip.String() == source {
-			workingCopy.RecordScope(ctx, branch, scope)
-		}
-	}
-}
-
-// recordStockPush records the scopes of new branches, and the refs that a majority has accepted, in a push to the remote named remoteName.
+// recordStockPush records the refs that a majority has accepted in a push to the remote named remoteName.
 func recordStockPush(ctx context.Context, remoteName string, report remote.PushReport, reporter Reporter) {
 	if len(report.Accepted) == 0 {
 		return
@@ -95,9 +80,6 @@ func recordStockPush(ctx context.Context, remoteName string, report remote.PushR
 	defer workingCopy.Close()
 	if workingCopy.Remote != remoteName {
 		return
-	}
-	for _, accepted := range report.Accepted {
-		recordNewBranchScope(ctx, workingCopy, report, accepted.Ref, accepted.Source)
 	}
 	if report.IsProvisional() {
 		return

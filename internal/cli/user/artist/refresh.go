@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -35,13 +39,46 @@ func (s *Session) rememberScope(branch api.Branch) error {
 	})
 }
 
-// guessScope returns the scope of the current branch without asking the server.
+// guessScope returns the scope of the current branch without asking the server: the remembered one of the branch or of
+// its upstream, or else that of the remembered branches that contain the base revision. It asks if those have several.
 func (s *Session) guessScope(ctx context.Context, ledger lockview.Ledger) (string, error) {
-	if scope := ledger.Scopes[s.workingCopy.Branch]; scope != "" || s.workingCopy.Branch == "" {
-		return cmp.Or(scope, api.DefaultScope), nil
+	name := s.workingCopy.GetOperationBranch()
+	if scope := cmp.Or(ledger.Scopes[name], ledger.Scopes[s.workingCopy.GetUpstream(name)]); scope != "" && name != "" {
+		return scope, nil
 	}
-	parent, err := s.workingCopy.FindParentBranch(ctx, s.workingCopy.Branch)
-	return cmp.Or(ledger.Scopes[parent], api.DefaultScope), err
+	var choices []api.Scope
+	for _, branch := range slices.Sorted(maps.Keys(ledger.Scopes)) {
+		scope := ledger.Scopes[branch]
+		if s.workingCopy.SharedBase.IsZero() || slices.ContainsFunc(choices, func(choice api.Scope) bool { return choice.Name == scope }) {
+			continue
+		}
+		tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch))
+		hasBase := false
+		if err == nil && !tip.IsZero() {
+			hasBase, err = s.workingCopy.IsAncestor(ctx, s.workingCopy.SharedBase, tip)
+		}
+		if err != nil {
+			return "", err
+		}
+		if hasBase {
+			choices = append(choices, api.Scope{Name: scope, Trunk: branch})
+		}
+	}
+	switch len(choices) {
+	case 0:
+		return api.DefaultScope, nil
+	case 1:
+		return choices[0].Name, nil
+	}
+	lines := []string{"You are offline, and this clone cannot tell the scope of this working copy."}
+	for _, choice := range choices {
+		command := []string{"git", "branch", "--set-upstream-to=" + s.workingCopy.Remote + "/" + choice.Trunk}
+		if name == "" {
+			command = []string{"git", "switch", choice.Trunk}
+		}
+		lines = append(lines, "For scope "+choice.Name+":  "+shellescape.QuoteCommand(command))
+	}
+	return "", refuse(api.CodeAmbiguousScope, lines...)
 }
 
 // refreshPage applies one page of changes to the view of scope, and reports

@@ -12,7 +12,7 @@ import (
 
 // ScopesResult is the result of the scope commands.
 type ScopesResult struct {
-	// Current is the scope of the current branch.
+	// Current is the scope of the current branch, or "" if that is ambiguous.
 	Current string `json:"current"`
 	api.ScopeList
 }
@@ -24,6 +24,9 @@ func (s *Session) ListScopes(ctx context.Context) (ScopesResult, error) {
 		return ScopesResult{ScopeList: scopes}, err
 	}
 	branch, _, err := s.findBranch(ctx)
+	if api.GetCode(err) == api.CodeAmbiguousScope {
+		err = nil
+	}
 	return ScopesResult{Current: branch.Scope, ScopeList: scopes}, err
 }
 

@@ -118,7 +118,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if _, err = s.connect(ctx); err == nil {
 		_, err = s.refreshBranchView(ctx, s.refreshView)
 	}
-	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
+	if code := api.GetCode(err); isOffline(err) || code == api.CodeUnknownBranch || code == api.CodeAmbiguousScope {
 		err = nil
 	}
 	s.RecordIndex(ctx)

@@ -1,10 +1,12 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -29,7 +31,7 @@ func (c *Copy) GetUpstream(branch string) string {
 
 // findSharedBase returns the newest ancestor of HEAD on a shared branch, or zero if it has
 // none. Comparing with every remote-tracking ref takes 100 ms at 12,000 branches,
-// so where it can, it compares only with the branch itself or with its parent.
+// so where it can, it compares only with the branch itself, and with its upstream or the default branch.
 func (c *Copy) findSharedBase(ctx context.Context) (oid.ID, error) {
 	if c.Head.IsZero() {
 		return oid.Zero, nil
@@ -39,12 +41,8 @@ func (c *Copy) findSharedBase(ctx context.Context) (oid.ID, error) {
 	if err != nil || !base.IsZero() {
 		return base, err
 	}
-	origin, err := c.ReadBranchOrigin(ctx, c.Branch)
-	if err != nil {
-		return oid.Zero, err
-	}
-	base, _, err = c.findCommonAncestor(ctx, origin.Parent)
-	if err != nil || base == c.Head || (origin.hasOnlyOwnCommits && !base.IsZero() && base == origin.StartCommit) {
+	base, _, err = c.findCommonAncestor(ctx, cmp.Or(c.GetUpstream(c.Branch), api.DefaultBranch))
+	if err != nil || base == c.Head {
 		return base, err
 	}
 	return c.FindForkPoint(ctx, c.Head)
@@ -79,6 +77,23 @@ func (c *Copy) FindForkPoint(ctx context.Context, tip oid.ID) (oid.ID, error) {
 		return oid.Zero, err
 	}
 	return oldest.Parents[0], nil
+}
+
+// HasExclusiveCommits reports whether the local branch, or the merge in progress, contains a commit that
+// the server's branch of that name has, and no other. tip is a revision of that branch that the clone may lack, or "".
+func (c *Copy) HasExclusiveCommits(ctx context.Context, branch, tip string) (bool, error) {
+	// An id that the clone lacks would make a partial clone fetch it, unless "--missing" is given.
+	git := c.Git.WithInput(strings.TrimSpace(c.GetTrackingRef(branch)+"\n"+tip) + "\n")
+	exclusive, err := readIDs(ctx, git, "rev-list", "--missing=allow-any", "--ignore-missing", "--topo-order", "--first-parent", "--stdin",
+		"--not", "--exclude="+c.Remote+"/"+branch, "--exclude="+c.Remote+"/HEAD", "--remotes="+c.Remote)
+	if err != nil || len(exclusive) == 0 {
+		return false, err
+	}
+	localTip, err := c.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+	if err != nil || localTip.IsZero() || slices.Contains(exclusive, c.GetMergeHead()) {
+		return !localTip.IsZero(), err
+	}
+	return c.IsAncestor(ctx, exclusive[len(exclusive)-1], localTip)
 }
 
 // ListUnpushed returns the ancestors of tip that are on none of the server's

@@ -16,7 +16,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,8 +59,6 @@ type Copy struct {
 	// prefix is the starting directory relative to Root: empty or ending in "/".
 	prefix  string
 	objects objectReader
-	// writtenScopes maps a branch to a ScopeRecord that is newer than Config.
-	writtenScopes sync.Map
 }
 
 // Open returns the working copy that contains directory. The caller must close it.

@@ -1,0 +1,25 @@
+package workcopy
+
+import (
+	"context"
+	"os"
+	"strings"
+)
+
+// listedWorktree is a working tree of the clone. branch is empty if its HEAD is detached.
+type listedWorktree struct{ directory, branch string }
+
+// listWorktrees omits a working tree that was deleted, or whose disk is absent.
+func (c *Copy) listWorktrees(ctx context.Context) ([]listedWorktree, error) {
+	output, err := c.Git.Read(ctx, "worktree", "list", "--porcelain", "-z")
+	var worktrees []listedWorktree
+	for record := range strings.SplitSeq(output, "\x00\x00") {
+		directory, _, _ := strings.Cut(strings.TrimPrefix(record, "worktree "), "\x00")
+		_, branch, _ := strings.Cut(record, "\x00branch refs/heads/")
+		branch, _, _ = strings.Cut(branch, "\x00")
+		if _, err := os.Stat(directory); err == nil {
+			worktrees = append(worktrees, listedWorktree{directory, branch})
+		}
+	}
+	return worktrees, err
+}
