@@ -37,9 +37,9 @@ type singleReplica struct {
 	// client has the commits that the test builds.
 	client *gitstore.Incoming
 
-	// proposeDelay stands for the round trip of each command. commandCount counts the commands.
-	proposeDelay time.Duration
-	commandCount atomic.Int64
+	// proposeDelay stands for the round trip of each command. commandCount and commandByteCount count the commands.
+	proposeDelay                   time.Duration
+	commandCount, commandByteCount atomic.Int64
 
 	logMutex sync.Mutex
 	// beforePropose runs once, before the next command is applied.
@@ -101,6 +101,7 @@ func (r *singleReplica) Propose(_ context.Context, command []byte) (uint64, erro
 		defer (*hook)()
 	}
 	r.commandCount.Add(1)
+	r.commandByteCount.Add(int64(len(command)))
 	time.Sleep(r.proposeDelay)
 	r.logMutex.Lock()
 	defer r.logMutex.Unlock()

@@ -37,7 +37,7 @@ func (r *singleReplica) pushRefs(refName string, tips ...oid.ID) {
 // buildSubmits returns count children of base that each add an asset. With isAccepted, each is also pushed to a branch of its own.
 func (r *singleReplica) buildSubmits(base oid.ID, firstIndex, count int, isAccepted bool) (commits []oid.ID) {
 	for index := firstIndex; index < firstIndex+count; index++ {
-		commit := r.buildCommit(base, contentsByPath{fmt.Sprintf("Maps/%d.bin", index): fmt.Sprint("\x00map ", index)})
+		commit := r.buildCommit(base, contentsByPath{fmt.Sprintf("Content/Maps/Harbor/Props/%d.bin", index): fmt.Sprint("\x00map ", index)})
 		if commits = append(commits, commit); isAccepted {
 			r.pushRefs(getBranchRef(fmt.Sprint("topic", index)), commit)
 		}
@@ -71,14 +71,18 @@ func BenchmarkSubmit(b *testing.B) {
 			for _, isAccepted := range []bool{false, true} {
 				b.Run(fmt.Sprintf("%s/%s/accepted=%t", shape.name, branch, isAccepted), func(b *testing.B) {
 					replica, base := startMovedBranch(b, branch, shape.newerFileCount)
+					var byteCount int64
 					for firstIndex := 0; b.Loop(); firstIndex += shape.submitCount {
 						b.StopTimer()
 						replica.proposeDelay = 0
 						commits := replica.buildSubmits(base, firstIndex, shape.submitCount, isAccepted)
 						replica.proposeDelay = shape.roundTrip
+						replica.commandByteCount.Store(0)
 						b.StartTimer()
 						replica.submitConcurrently(branch, commits)
+						byteCount += replica.commandByteCount.Load()
 					}
+					b.ReportMetric(float64(byteCount)/float64(b.N*shape.submitCount), "log-B/submit")
 				})
 			}
 		}
