@@ -26,9 +26,6 @@ type MergeRequest struct {
 	// ConflictPaths are the files that Git could not merge. ResolvedPaths are those that the user resolved.
 	ConflictPaths []string `json:"conflict_paths,omitempty"`
 	ResolvedPaths []string `json:"resolved_paths,omitempty"`
-	// RevertConflictPaths are the mergeable files that the client has found in conflict with a better base than Base.
-	// The plan replaces one only to give its asset the right GUID.
-	RevertConflictPaths []string `json:"revert_conflict_paths,omitempty"`
 	// OursPaths and TheirsPaths choose a side for each conflict that has one of them.
 	OursPaths   []string `json:"ours_paths,omitempty"`
 	TheirsPaths []string `json:"theirs_paths,omitempty"`

@@ -2,8 +2,6 @@ package chain
 
 import (
 	"slices"
-
-	"causal.example/causal/internal/git/oid"
 )
 
 // classifyEdit returns file, a change that is no carry, unless it is mergeable.
@@ -40,9 +38,6 @@ func (e *evaluation) checkExemptContent(step *step, change fileChange) error {
 // isOnHead reports whether the edit of file lacks no link.
 func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 	chain, parent := file.chain, file.change.parents[0]
-	if wasCarry, err := e.isRebasedCarry(file); err != nil || wasCarry {
-		return false, err
-	}
 	if file.parents.position == chain.record.Head.Index {
 		return true, nil
 	}
@@ -62,32 +57,6 @@ func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 		return false, err
 	}
 	return e.includesTrunkContent(chain, parent)
-}
-
-// isRebasedCarry reports whether the edit of file was a carry before the server rebased it. Later links have
-// restored the old content, so the rebase saw no overlap, and the edit would undo links that its author never had.
-func (e *evaluation) isRebasedCarry(file *pendingFile) (bool, error) {
-	chain, change := file.chain, file.change
-	if e.push.FindRebaseSource == nil || !chain.record.Head.IsRepeated || e.chains[chain.file] != nil {
-		return false, nil
-	}
-	source, err := e.push.FindRebaseSource(change.key)
-	if err != nil || source.IsZero() {
-		return false, err
-	}
-	if isAccepted, err := e.isAccepted(source); err != nil || !isAccepted {
-		return false, err
-	}
-	base, err := e.readSnapshot(source, change.key)
-	if err != nil || !base.hasSameContent(change.parents[0]) {
-		return false, err
-	}
-	position, err := chain.getPosition(base)
-	if err != nil {
-		return false, err
-	}
-	index, err := chain.findLinkAbove(position, change.result, oid.Zero)
-	return index != OffChain && index < file.parents.position, err
 }
 
 // checkEdit appends a link for the edit of file, or records why it cannot.

@@ -23,7 +23,7 @@ type mergePlanner struct {
 	// isRefused has the files of which the push of a side is refused, whoever holds the lock.
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
-	isGitConflict, isRevertConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
+	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
 }
 
 // mergedFile is one file of a merge.
@@ -53,7 +53,7 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 	p := &mergePlanner{
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
-		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys), isRevertConflict: newKeySet(query.RevertConflictKeys),
+		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys),
 		isOmitted: newKeySet(query.OmittedKeys),
 	}
 	for _, violation := range e.violations {

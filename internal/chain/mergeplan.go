@@ -33,8 +33,6 @@ type MergeQuery struct {
 	Result oid.ID
 	// ConflictKeys are the files that Git could not merge. ResolvedKeys are those that the user resolved in Result.
 	ConflictKeys, ResolvedKeys []filekey.Key
-	// RevertConflictKeys are the mergeable files that are in conflict from a better base than Base.
-	RevertConflictKeys []filekey.Key
 	// OursKeys and TheirsKeys choose a side for each conflict that has one of them.
 	OursKeys, TheirsKeys []filekey.Key
 	// OmittedKeys keep the version of Ours, with the other files of their moves, even without a conflict.

@@ -21,9 +21,6 @@ type Push struct {
 	Overwrite bool
 	// Land is the push option "land".
 	Land bool
-	// FindRebaseSource is set if the server has rebased the new commits. It returns the
-	// commit from which their author had the file with key, or oid.Zero if that is unknown.
-	FindRebaseSource func(key filekey.Key) (oid.ID, error)
 	// SubmitMerge is the merge that the server has made of a branch's tip and a submit, or oid.Zero. It has the
 	// tip's version of every file that the submit's commits do not change, so only their files are read.
 	SubmitMerge oid.ID

@@ -24,15 +24,11 @@ type expectation struct {
 	files          snapshot
 	// isLanding reports a merge whose result the server must then accept.
 	isLanding bool
-	// undos may stop a merge with a conflict. A merge that succeeds must keep each of them.
-	undos []textUndo
-}
-
-// textUndo is one side's undo of a change to a mergeable file that both sides of a merge have had, as after a squash.
-type textUndo struct {
-	path, edit string
-	// isPresent is whether path has edit after the undo.
-	isPresent bool
+	// submitted are the commits that must become ancestors of the branch, if isSubmit is set.
+	submitted []*commit
+	isSubmit  bool
+	// mayConflict allows a stop at a new file in a renamed directory.
+	mayConflict bool
 }
 
 // harmlessChecker judges one command by the state before it.
@@ -87,7 +83,7 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 }
 
 func (w *world) checkExpectation(expected expectation, change transition) {
-	if expected.reason == "" || (change.result.exitCode != 0 && expected.hasUndoAt(change.actor.listConflicts())) {
+	if expected.reason == "" || (expected.mayConflict && strings.Contains(change.result.output, "to a directory that the other has moved")) {
 		return
 	}
 	w.statistics.record("harmless: "+summarizeCommand(change.advice.command), change.result.exitCode == 0)
@@ -96,10 +92,8 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 		w.report(ruleHarmlessRefused, "the exit code is %d, although %s", change.result.exitCode, expected.reason)
 		return
 	}
-	for _, undo := range expected.undos {
-		if state.files[undo.path].edits[undo.edit] != undo.isPresent {
-			w.report(ruleUndoLost, "the merge drops one side's undo of its change of edit %s in %s", undo.edit, undo.path)
-		}
+	if expected.isSubmit {
+		w.checkLanding(expected.submitted, change)
 	}
 	if expected.isLanding {
 		w.harmlessMerges[state.head] = true
@@ -110,10 +104,6 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 			w.report(ruleHarmlessRefused, "%s lacks the change of %s, although %s", state.branch, path, expected.reason)
 		}
 	}
-}
-
-func (e expectation) hasUndoAt(paths []string) bool {
-	return slices.ContainsFunc(e.undos, func(undo textUndo) bool { return slices.Contains(paths, undo.path) })
 }
 
 // getTip returns the tip of the actor's branch on the server, or base if there is none.
@@ -281,40 +271,19 @@ func (c harmlessChecker) expectMerge(branch string) expectation {
 		}
 	}
 	bases := c.observer.listMergeBases(c.getTip().id, c.tips[branch])
-	var undos []textUndo
 	for _, path := range ours.listChangedPaths(theirs).listSorted() {
 		switch base := c.observer.readCommit(bases[0]); {
 		case c.isUnmergeable(path):
-		case len(bases) == 1 && base.files[path].digest == ours[path].digest:
-			undos = append(undos, c.listUndos(path, base, c.getTip().id, theirs[path])...)
-		case len(bases) == 1 && base.files[path].digest == theirs[path].digest:
-			undos = append(undos, c.listUndos(path, base, c.tips[branch], ours[path])...)
+		case len(bases) == 1 && slices.Contains([]string{ours[path].digest, theirs[path].digest}, base.files[path].digest):
 		default:
 			return expectation{}
 		}
 	}
 	return expectation{
-		reason:    "both sides are pushed in one scope, nothing is retracted, and no mergeable file has two changes",
-		isLanding: true, undos: undos,
+		reason:      "both sides are pushed in one scope, nothing is retracted, and no mergeable file has two changes",
+		isLanding:   true,
+		mayConflict: slices.ContainsFunc(bases, func(id string) bool { return hasDirectoryConflict(c.observer.readCommit(id).files, ours, theirs) }),
 	}
-}
-
-// listUndos returns the changes from base to other that a commit between base and tip has made too. tip has base's version of path.
-func (c harmlessChecker) listUndos(path string, base *commit, tip string, other version) (undos []textUndo) {
-	baseEdits := base.files[path].edits
-	changedEdits := other.edits.subtract(baseEdits)
-	changedEdits.add(baseEdits.subtract(other.edits))
-	history := c.observer.listAncestors(tip).subtract(c.observer.listAncestors(base.id)).listSorted()
-	for _, edit := range changedEdits.listSorted() {
-		isUnchanged := func(id string) bool { return c.observer.readCommit(id).files[path].edits[edit] == baseEdits[edit] }
-		makesChange := func(id string) bool {
-			return !isUnchanged(id) && slices.ContainsFunc(c.observer.readCommit(id).parents, isUnchanged)
-		}
-		if slices.ContainsFunc(history, makesChange) {
-			undos = append(undos, textUndo{path, edit, baseEdits[edit]})
-		}
-	}
-	return undos
 }
 
 // explainLanding accepts one commit on the server's tip that only carries.
@@ -363,7 +332,8 @@ func (c harmlessChecker) expectPublication(command string) expectation {
 	return expectation{
 		reason: fmt.Sprintf("each of %v is held and at its head, or new, or mergeable, and unchanged on the server",
 			changed.listSorted()),
-		publishedPaths: changed, files: published,
+		publishedPaths: changed, files: published, submitted: c.unpushed, isSubmit: plainSubmitPattern.MatchString(command),
+		mayConflict: hasDirectoryConflict(c.base.files, published, c.getTip().files),
 	}
 }
 

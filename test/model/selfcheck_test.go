@@ -146,7 +146,8 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 	}{
 		{ruleEditLost, "submit", `real "$@" && real lock Art/a.uasset && git checkout HEAD~ Art && real "$@"`, editA},
 		{ruleEditDestroyed, "submit", "git reset --hard", editA},
-		{ruleUndoLost, "merge", "git fetch && git merge --no-verify --no-edit origin/props", mergeUndoneCode},
+		{ruleUndoLost, "submit", `real "$@" && git checkout HEAD~ Art && real "$@"`, "1 alice delete finish=submit lock=plain path=Art/a.uasset\n"},
+		{ruleSubmitCopied, "submit", `git commit --amend -m copy && real "$@"`, "1 alice edit finish=commit lock=plain path=Art/a.uasset\n2 alice edit finish=submit lock=plain path=Art/b.uasset\n"},
 		{ruleHarmlessRefused, "merge", "exit 6", mergeUndoneCode},
 		{ruleForked, "submit", `cp Art/b.uasset Art/z.uasset && real "$@"`, editA},
 		{ruleVanished, "submit", `real lock Art/c.bin && git rm --quiet Art/c.bin && real "$@"`, editA},

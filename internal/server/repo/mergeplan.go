@@ -41,7 +41,6 @@ func parseMergeQuery(unpushed chain.Unpushed, body api.MergeRequest) (chain.Merg
 		ConflictKeys: decodeKeys(body.ConflictPaths), ResolvedKeys: decodeKeys(body.ResolvedPaths),
 		OursKeys: decodeKeys(body.OursPaths), TheirsKeys: decodeKeys(body.TheirsPaths),
 		OmittedKeys: decodeKeys(body.OmittedPaths), LockBranch: body.LockBranch,
-		RevertConflictKeys: decodeKeys(body.RevertConflictPaths),
 	}
 	commits, err := parseIDs(body.Base, body.Ours, body.Theirs, body.BaseRevision)
 	if err != nil {

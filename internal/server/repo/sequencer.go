@@ -139,7 +139,8 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 	results := slices.Repeat([]error{errNotInBatch}, len(batch))
 	// This goroutine serves many requests, and no handler recovers its panics.
 	err := panics.Catch(func() error {
-		ctx := consensus.WithBatchSize(consensus.WithForeground(s.ctx), len(batch))
+		const commitsPerSubmit = 2 // The pushed commit and its merge.
+		ctx := consensus.WithBatchSize(consensus.WithForeground(s.ctx), commitsPerSubmit*len(batch))
 		_, err := s.database.Update(ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
 		return err
 	})

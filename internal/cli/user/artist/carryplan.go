@@ -154,7 +154,7 @@ func (s *Session) mergeCarriedMode(ctx context.Context, plan carryPlan, file *ca
 	revision := plan.revisions[file.Revision]
 	mergeBase, err := s.workingCopy.FindMergeBase(ctx, plan.parent, revision)
 	if err == nil {
-		file.File, err = s.workingCopy.MergeMode(ctx, file.File, mergeBase, plan.parent, revision)
+		file.File, err = s.workingCopy.MergeMode(file.File, mergeBase, plan.parent, revision)
 	}
 	return err
 }

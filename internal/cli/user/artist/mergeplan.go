@@ -211,7 +211,7 @@ func (s *Session) loadPlannedFiles(
 			files[index], err = s.workingCopy.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
 		}
 		if err == nil && !tree.IsZero() {
-			files[index], err = s.workingCopy.MergeMode(ctx, files[index], merge.Base, merge.Ours, merge.Theirs)
+			files[index], err = s.workingCopy.MergeMode(files[index], merge.Base, merge.Ours, merge.Theirs)
 		}
 		if err != nil {
 			return nil, err

@@ -57,7 +57,7 @@ func (c *Copy) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File
 
 // MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.
 // A chain orders only contents, so the revision of a link can have an outdated bit.
-func (c *Copy) MergeMode(_ context.Context, file File, base, ours, theirs oid.ID) (File, error) {
+func (c *Copy) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
 	if !file.Mode.IsRegular() {
 		return file, nil
 	}

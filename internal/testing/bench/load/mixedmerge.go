@@ -22,13 +22,11 @@ type taskBranch struct {
 	ownFiles []int
 	// changedFiles has the file of each commit other than a merge, oldest first.
 	changedFiles []int
-	// landingMutex is held during a landing. Two concurrent ones would have two merge bases, which the server refuses.
+	// landingMutex is held during a landing. Two concurrent ones would have two merge bases, which the model of the trunk does not follow.
 	landingMutex sync.Mutex
 	// lastMerge is the revision of the last landing by merge, which has landed changedFiles[:mergedCount].
 	lastMerge   oid.ID
 	mergedCount int
-	// isSquashed is set once a replay has squashed a merge. The server's merge base then has changes that Git's lacks.
-	isSquashed bool
 }
 
 func (b *taskBranch) addOwnFile(file int) {
@@ -109,9 +107,6 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 			return nil
 		}
 		method := landingIndex % landingMethodCount
-		if method == landByMerge && artist.branch.isSquashed {
-			method = landBySquash
-		}
 		artist.branch.pushMutex.Lock()
 		tip, ownFiles, changedFiles := artist.branch.GetTip(), artist.branch.ownFiles, artist.branch.changedFiles
 		artist.branch.pushMutex.Unlock()
@@ -146,7 +141,6 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 		}
 		if landed.isMerge {
 			artist.branch.lastMerge, artist.branch.mergedCount = landed.revision, len(changedFiles)
-			artist.branch.isSquashed = landed.replayCommit != nil && len(landed.replayCommit.Parents) == 1
 		}
 		metrics.addDuration(kindLanding, artist.office, m.driver.Record.GetTime()-scheduled)
 		return nil
