@@ -61,6 +61,8 @@ type LockList struct {
 	Locks []Lock `json:"locks"`
 	// Waiters has the queues of Locks that are not empty, if the request has waiters=true.
 	Waiters []WaitQueue `json:"waiters,omitempty"`
+	// Replacements has the recent ones of the caller's edits, if the request has waiters=true.
+	Replacements []Replacement `json:"replacements,omitempty"`
 }
 
 // WaitQueue lists the users who wait for a lock, in order of arrival.

@@ -81,6 +81,9 @@ func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, 
 			return false, nil
 		}
 	}
+	if err := e.noteReplacedEdit(step, file); err != nil {
+		return false, err
+	}
 	chain.isLockWaived = isLockWaived
 	isFirstLink := chain.record.Head.IsBase()
 	if err := e.appendEdit(step, chain, change); err != nil || !isFirstLink || e.push.Pusher == importPusher {
@@ -177,8 +180,7 @@ func findLockViolation(chain *fileChain, pusher string, isOnHead, isLockWaived b
 
 // findContentViolation returns the zero Violation if the content may be a link.
 func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violation, error) {
-	chain, change := file.chain, file.change
-	if content := change.result.getContent(); !content.IsZero() {
+	if content := file.change.result.getContent(); !content.IsZero() {
 		if hasConflict, err := e.History.HasPointerConflict(content); err != nil || hasConflict {
 			return Violation{Cause: CausePointerConflict}, err
 		}
@@ -186,6 +188,12 @@ func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violat
 	if e.push.Overwrite {
 		return Violation{}, nil
 	}
+	return e.findDiscard(step, file)
+}
+
+// findDiscard returns the violation of the edit of file that Push.Overwrite waives, or the zero Violation.
+func (e *evaluation) findDiscard(step *step, file *pendingFile) (Violation, error) {
+	chain, change := file.chain, file.change
 	if !step.isMerge && change.result.isAbsent() {
 		return e.findMisplacedDelete(step, chain)
 	}

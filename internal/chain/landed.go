@@ -1,6 +1,10 @@
 package chain
 
-import "causal.example/causal/internal/git/oid"
+import (
+	"slices"
+
+	"causal.example/causal/internal/git/oid"
+)
 
 // EditSource is an author's work on one branch.
 type EditSource struct{ Author, Branch string }
@@ -56,5 +60,35 @@ func (e *evaluation) noteRepublishedEdit(chain *fileChain, content oid.ID, path 
 	}
 	source := RetractedSource{EditSource{link.Author, link.Branch}, link.RetractedBy}
 	e.plan.RepublishedEdits[source] = append(e.plan.RepublishedEdits[source], path)
+	return nil
+}
+
+// Replacement is the unlanded edits of one source that the merge Revision on TargetBranch discards with Push.Overwrite.
+type Replacement struct {
+	EditSource
+	Revision     oid.ID
+	TargetBranch string
+	Paths        []string
+}
+
+// noteReplacedEdit lists file, an edit that is about to be appended, if it discards an unlanded head of another user.
+func (e *evaluation) noteReplacedEdit(step *step, file *pendingFile) error {
+	head := file.chain.record.Head
+	if !e.push.Overwrite || e.isImport || !step.isMerge || head.IsBase() || head.Author == e.push.Pusher {
+		return nil
+	}
+	if position, err := file.chain.getCommitPosition(step.scope.TrunkTip); err != nil || position == head.Index {
+		return err
+	}
+	if discard, err := e.findDiscard(step, file); err != nil || discard.Cause != CauseDiscards {
+		return err
+	}
+	source := EditSource{head.Author, head.Branch}
+	index := slices.IndexFunc(e.plan.Replacements, func(other Replacement) bool { return other.EditSource == source && other.Revision == step.commit })
+	if index < 0 {
+		index = len(e.plan.Replacements)
+		e.plan.Replacements = append(e.plan.Replacements, Replacement{source, step.commit, step.branch.Branch, nil})
+	}
+	e.plan.Replacements[index].Paths = append(e.plan.Replacements[index].Paths, file.change.getPath())
 	return nil
 }

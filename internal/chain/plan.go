@@ -72,6 +72,8 @@ type Plan struct {
 	LandedEdits map[EditSource][]string
 	// RepublishedEdits lists, by source, the paths whose new links repeat retracted ones.
 	RepublishedEdits map[RetractedSource][]string
+	// Replacements lists the unlanded heads of other users that the push discards.
+	Replacements []Replacement
 	// ChangesAttributes is set if the push creates the default branch or changes
 	// an attributes file on it.
 	ChangesAttributes bool

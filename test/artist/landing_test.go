@@ -37,6 +37,7 @@ func TestStockPushWithoutSetupPublishesNoCarry(t *testing.T) {
 	s.bob.RunExpectingFailure("Upgrade it", "git", "-c", "remote.origin.vcs=http", "push")
 
 	require.Equal(t, s.mainTip, s.getTip("main"))
+	s.bob.runCausal("unlock", harbor)
 	s.alice.runCausal("retract", harbor)
 }
 

@@ -61,11 +61,12 @@ func (h *Handler) listLocks(call *exchange) error {
 	}
 	var chunks []*lockChunk
 	var waiters []api.WaitQueue
+	var replacements []api.Replacement
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) error {
 		files := slices.Collect(listing.Files)
 		chunks = appendChunks(nil, files)
 		if call.getParameter("waiters") == "true" {
-			waiters = listing.ListWaiters(files)
+			waiters, replacements = listing.ListWaiters(files), listing.ListReplacements()
 		}
 		return nil
 	})
@@ -76,15 +77,25 @@ func (h *Handler) listLocks(call *exchange) error {
 	for _, chunk := range chunks {
 		chunk.hasExactPaths = true
 	}
-	if len(waiters) == 0 {
-		return h.writeLockList(call, "", lockArray{"locks", chunks})
-	}
-	encoded, err := api.MarshalJSON(waiters)
-	if err != nil {
+	arrays, waitersError := appendLockArray([]lockArray{{"locks", chunks}}, "waiters", waiters)
+	arrays, err = appendLockArray(arrays, "replacements", replacements)
+	if err := cmp.Or(waitersError, err); err != nil {
 		return err
 	}
-	waiterChunk := &lockChunk{fragment: *newTextFragment(string(encoded[1 : len(encoded)-1]))}
-	return h.writeLockList(call, "", lockArray{"locks", chunks}, lockArray{"waiters", []*lockChunk{waiterChunk}})
+	return h.writeLockList(call, "", arrays...)
+}
+
+// appendLockArray adds the field called name to arrays, unless values is empty.
+func appendLockArray[T any](arrays []lockArray, name string, values []T) ([]lockArray, error) {
+	if len(values) == 0 {
+		return arrays, nil
+	}
+	encoded, err := api.MarshalJSON(values)
+	if err != nil {
+		return arrays, err
+	}
+	chunk := &lockChunk{fragment: *newTextFragment(string(encoded[1 : len(encoded)-1]))}
+	return append(arrays, lockArray{name, []*lockChunk{chunk}}), nil
 }
 
 func (h *Handler) listGoneLocks(call *exchange) (api.ReleaseReply, bool, error) {

@@ -30,6 +30,9 @@ func describeLandedEdits(plan *chain.Plan) []string {
 		addMessage("Files published again that "+source.Author+" edited on branch "+source.Branch+", "+
 			explain.DescribeRetractor(source.RetractedBy)+": ", paths)
 	}
+	for _, replacement := range plan.Replacements {
+		addMessage(api.FormatReplacedPrefix(replacement.Author, replacement.Branch), replacement.Paths)
+	}
 	slices.Sort(messages)
 	if omittedCount := len(messages) - maxLandedMessages; omittedCount > 0 {
 		return append(messages[:maxLandedMessages], "Further authors and branches: "+strconv.Itoa(omittedCount))

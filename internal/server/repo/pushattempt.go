@@ -109,6 +109,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releaseHeldFiles(p.plan.PushedFiles)))
 	}
 	if p.options.overwrite {
+		s.recordReplacements(p.plan.Replacements)
 		for _, update := range p.plan.Files {
 			s.appendAudit(api.AuditEntry{
 				Action: ActionOverwrite, Scope: update.File.Scope, Path: update.Record.Path,

@@ -49,6 +49,7 @@ const (
 	tableAcceptance    byte = 0x32
 	tableFormerBranch  byte = 0x37
 	tableEndedEpoch    byte = 0x3b
+	tableReplacement   byte = 0x3a
 	tableRegistration  byte = 0x3c
 	tableLastReport    byte = 0x3d
 	tableLastRelease   byte = 0x3e
@@ -253,6 +254,11 @@ func (r RepositoryKeys) RefPathCreation(pathKey string) Key[Marker] {
 
 // LastEdit is rewritten by each push that appends a link.
 func (r RepositoryKeys) LastEdit() Key[Marker] { return r.epoch("edit") }
+
+// Replacements names the last merges that discarded unlanded edits of user, oldest first.
+func (r RepositoryKeys) Replacements(user string) Key[[]api.Replacement] {
+	return Key[[]api.Replacement]{joinKey(tableReplacement, string(r), user)}
+}
 
 // LastContact is rewritten when a user fetches or pushes.
 func (r RepositoryKeys) LastContact(user string) Key[Marker] { return r.epoch("contact", user) }

@@ -27,10 +27,15 @@ func (s *Session) landSubmission(ctx context.Context, submitted submission, requ
 	branch := submitted.local.branch
 	if !options.Land || len(options.Paths) > 0 {
 		revision, refusal := s.landRecordedCommit(ctx, branch, request, options)
+		tip := submitted.local.Tip
+		if isRefusedEdit(refusal) && submitted.commit != tip && s.isAcceptable(ctx, branch.Scope, s.workingCopy.SharedBase, tip) {
+			return oid.Zero, submitted.refuseInseparableCarry()
+		}
 		if api.GetCode(refusal) != api.CodeUnchosenEdit {
 			return revision, refusal
 		}
-		preview, err := s.previewLanding(ctx, positionQuery{scope: branch.Scope, commits: []oid.ID{submitted.commit}}, options.Overwrite)
+		query := positionQuery{scope: branch.Scope, commits: []oid.ID{submitted.commit}}
+		preview, err := s.previewLanding(ctx, query, s.workingCopy.SharedBase, options.Overwrite)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -46,9 +51,9 @@ func (s *Session) landSubmission(ctx context.Context, submitted submission, requ
 	return s.landRecordedCommit(ctx, branch, request, options)
 }
 
-// previewLanding returns the server's check of a submit of the last commit of query, with PositionsReply.Unchosen.
-func (s *Session) previewLanding(ctx context.Context, query positionQuery, overwrites bool) (api.PositionsReply, error) {
-	request, err := s.buildPositionsRequest(ctx, query, s.workingCopy.SharedBase)
+// previewLanding returns the server's check of a submit of the last commit of query, which builds on oldTip, with PositionsReply.Unchosen.
+func (s *Session) previewLanding(ctx context.Context, query positionQuery, oldTip oid.ID, overwrites bool) (api.PositionsReply, error) {
+	request, err := s.buildPositionsRequest(ctx, query, oldTip)
 	if err != nil {
 		return api.PositionsReply{}, err
 	}
@@ -229,7 +234,7 @@ func (s *Session) previewUnchosenEdits(ctx context.Context, scope string, isComm
 	query := positionQuery{scope: scope, commits: []oid.ID{submitted.commit}}
 	query.addVirtualCommit(working, submitted.commit)
 	// A discard is a refusal of its own, and the submit that overwrites is the one that gets this far.
-	preview, err := s.previewLanding(ctx, query, true)
+	preview, err := s.previewLanding(ctx, query, s.workingCopy.SharedBase, true)
 	if err != nil || len(preview.Unchosen) == 0 {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,9 +65,15 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if err := s.buildMerge(ctx, &job); err != nil {
 		return result, err
 	}
-	if err := refuseConflicts(job.plan, options, command); err != nil {
+	foreignHeads, err := s.groupForeignHeads(ctx, slices.Concat(job.plan.undecidedPaths, job.plan.listOverwrittenPaths()))
+	if err != nil {
 		return result, err
 	}
+	if err := refuseConflicts(job.plan, options, command); err != nil {
+		s.notifyInfo(foreignHeads.describe("Your choice keeps or replaces work from another branch:")...)
+		return result, err
+	}
+	hasForeignHead := workcopy.MatchFiles(slices.Concat(slices.Collect(maps.Values(foreignHeads))...))
 	result.Corrected = append(result.Corrected, job.plan.correctedPaths...)
 	result.PathsByOutcome = map[string][]string{}
 	for _, path := range result.Corrected {
@@ -75,6 +82,9 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 			return result, err
 		}
 		outcome := describeMergeOutcome(versions[0], versions[1])
+		if hasForeignHead(path) {
+			outcome = "Chose the version of"
+		}
 		result.PathsByOutcome[outcome] = append(result.PathsByOutcome[outcome], path)
 	}
 	if job.plan.isOverwrite() {
@@ -87,6 +97,9 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	}
 	previousHead := s.workingCopy.Head
 	err = s.applyMerge(ctx, job, &result)
+	if err == nil || api.GetCode(err) == CodeMergeConflict {
+		s.notifyInfo(foreignHeads.describe("This merge replaces work from another branch:")...)
+	}
 	if job.carries != nil && s.workingCopy.Head != previousHead {
 		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
 	}
@@ -258,6 +271,10 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	subject += " branch " + job.sourceBranch + " into " + s.workingCopy.Branch + "\n"
 	if job.isSquash {
 		subject += "\n" + squashTrailer + job.theirs.String() + "\n"
+	} else if trailers, err := s.formatKeepTrailers(ctx, job, plan); err != nil {
+		return err
+	} else if trailers != "" {
+		subject += "\n" + trailers
 	}
 	job.merged, err = s.workingCopy.CommitResolution(ctx, merge, plan.Resolution, subject)
 	return err

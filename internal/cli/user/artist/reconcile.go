@@ -63,6 +63,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 		return contact{}, s.recordOffline(err)
 	}
 	s.reportLocksLostInRestore(lost)
+	s.reportReplacements(list.Replacements, ledger.ReportedReplacements)
 	// Only the differences are applied, which keeps the locks granted meanwhile.
 	err = s.store.UpdateLedger(func(current *lockview.Ledger) {
 		for lockID := range lost {
@@ -73,7 +74,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 		}
 		addLocks(current, locks)
 		adoptLFSLocks(current, lfsLocks)
-		current.WasOffline = false
+		current.WasOffline, current.ReportedReplacements = false, mapSlice(list.Replacements, getReplacementID)
 	})
 	return contact{locks: locks, waiters: list.Waiters, isReconnected: ledger.WasOffline || forcedCount > 0}, err
 }

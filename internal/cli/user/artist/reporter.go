@@ -28,6 +28,8 @@ const (
 	NoticeForced NoticeKind = "forced"
 	// NoticeConflict means that a local edit can no longer land.
 	NoticeConflict NoticeKind = "conflict"
+	// NoticeReplaced means that another user's merge has discarded an unlanded edit of the user.
+	NoticeReplaced NoticeKind = "replaced"
 	// NoticeReleased means that a release queued offline was confirmed.
 	NoticeReleased NoticeKind = "released"
 	// NoticeMissing means that a majority lacks commits or locks which the server had reported as saved.

@@ -202,7 +202,16 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	if !rebuilt.integrated.IsZero() {
 		oldTip, newTip = p.tip, rebuilt.integrated
 	}
-	preview, err := s.previewPush(ctx, p.scope, oldTip, newTip)
+	if newTip == oldTip {
+		return rebuilt, nil
+	}
+	preview, err := s.previewLanding(ctx, positionQuery{scope: p.scope, commits: []oid.ID{newTip}}, oldTip, false)
+	// A pushed commit still brings in such a file, so only a squash can omit it.
+	for _, edit := range preview.Unchosen {
+		if path := api.DecodePath(edit.Path); p.dropped.hasPath(path) {
+			rebuilt.refusedPaths = append(rebuilt.refusedPaths, path)
+		}
+	}
 	isChoice := workcopy.MatchFiles(rebuilt.undecidedPaths)
 	for _, refusal := range preview.Refusals {
 		switch path := api.DecodePath(refusal.Path); {

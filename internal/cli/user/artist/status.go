@@ -52,12 +52,14 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		// A replica without a majority still has newer records than the view.
 		network.Go(func() error { return cmp.Or(s.rememberScope(branch), s.refreshViewQuickly(ctx, branch.Scope)) })
 	}
+	var refusedPaths []string
 	if networkError == nil {
-		networkError = s.addRefusedCarries(ctx, branch.Scope, files)
+		refusedPaths, networkError = s.addRefusedCarries(ctx, branch.Scope, files)
 	}
 	if networkError == nil {
 		if files, networkError = s.selectFiles(files, own.locks, branch.Scope, arguments); networkError == nil {
 			result.Files, networkError = s.assessOnline(ctx, branch, files)
+			markInseparableCarries(result.Files, refusedPaths)
 		}
 	}
 	err := cmp.Or(network.Wait(), networkError)

@@ -20,6 +20,8 @@ type submission struct {
 	commit oid.ID
 	// isPublished and isWithheld are disjoint sets of carried files. Those in neither are dropped.
 	isPublished, isWithheld map[filekey.Key]bool
+	// isInseparable reports that commit is HEAD, whose commits conflict without the omitted files.
+	isInseparable bool
 }
 
 func (s *Session) planSubmission(ctx context.Context, local localCarries, options SubmitOptions) (submission, error) {
@@ -152,8 +154,9 @@ func (s *Session) refuseUncommittedReplacements(ctx context.Context, local local
 		"Commit and submit it:  "+options.formatCommitCommand())
 }
 
+// listPublishedFiles omits the versions that a merge replaces, which the server reports.
 func (u submission) listPublishedFiles() []carry.File {
-	return u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
+	return u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] && !u.local.IsOverwritten[key] })
 }
 
 // buildPushRequest leaves to the server only the report of work that came by a merge or a squash.

@@ -6,6 +6,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // planPlainSubmission returns what a submit without options would publish of the commits of HEAD.
@@ -16,7 +17,7 @@ func (s *Session) planPlainSubmission(ctx context.Context, scope string) (submis
 	}
 	submitted, err := s.planSubmission(ctx, local, SubmitOptions{})
 	if isObstructed(err) {
-		submitted.commit, err = local.Tip, nil // Commits depend on a carry, so only "submit --land" publishes them.
+		submitted.commit, submitted.isInseparable, err = local.Tip, true, nil
 	}
 	return submitted, err
 }
@@ -31,19 +32,41 @@ func (s *Session) previewSubmit(ctx context.Context, scope string) ([]*api.Refus
 	return preview.Refusals, err
 }
 
-// addRefusedCarries adds to files the carried ones that would make a submit fail, as after their retract.
-// The base revision has them, so they are no local change.
-func (s *Session) addRefusedCarries(ctx context.Context, scope string, files localFiles) error {
+// addRefusedCarries returns the paths for which a submit that withholds the unedited carries would fail, as after their
+// retract, and adds them to files. The base revision has the carries, so they are no local change.
+func (s *Session) addRefusedCarries(ctx context.Context, scope string, files localFiles) (paths []string, _ error) {
 	if s.base == s.workingCopy.SharedBase {
-		return nil
+		return nil, nil
 	}
-	refusals, err := s.previewSubmit(ctx, scope)
-	for _, refusal := range refusals {
-		if path := api.DecodePath(refusal.Path); !files.hasPath(path) {
+	submitted, err := s.planPlainSubmission(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, submitted.commit)
+	for _, refusal := range preview.Refusals {
+		paths = append(paths, api.DecodePath(refusal.Path))
+	}
+	if submitted.isInseparable {
+		paths = append(paths, mapSlice(submitted.local.ListFiles(submitted.isOmitted), getCarriedPath)...)
+	}
+	for _, path := range paths {
+		if !files.hasPath(path) {
 			files[filekey.FromPath(path)] = localFile{path: path, change: ChangeUnpushed}
 		}
 	}
-	return err
+	return paths, err
+}
+
+// markInseparableCarries corrects the reports of refusedPaths, a result of addRefusedCarries, that pass the check of
+// HEAD itself. A submit of an uncommitted edit publishes the file's carry.
+func markInseparableCarries(reports []FileReport, refusedPaths []string) {
+	isRefused := workcopy.MatchFiles(refusedPaths)
+	for index := range reports {
+		if report := &reports[index]; report.IsSafeToPush && report.Change == ChangeUnpushed && isRefused(report.Path) {
+			report.IsSafeToPush, report.Problem = false, "Your commits depend on work that you took from another branch."
+			report.NextCommand = "git causal submit --land " + explain.QuotePaths(report.Path)
+		}
+	}
 }
 
 // refuseUnsubmittableBranch follows a merge that found nothing to correct. Refusals of a

@@ -46,7 +46,7 @@ func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, argum
 	filter, err := s.parseFilter(arguments)
 	taken := []TakenFile{}
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {
-		if file.Revision != "" && !file.IsOnBranch && filter.Match(file.Path) {
+		if file.Revision != "" && !file.IsOnBranch && !local.IsOverwritten[file.GetKey()] && filter.Match(file.Path) {
 			taken = append(taken, TakenFile{
 				Path: file.Path, Revision: file.Revision, Author: file.Author, Branch: file.Branch,
 				IsDeleted: file.IsAbsent(), IsPublished: isPublished[file.GetKey()],

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -26,6 +27,8 @@ type History struct {
 	IsEdited map[filekey.Key]bool
 	// ReplacesEdit has the keys of IsEdited whose last change is the carry.
 	ReplacesEdit map[filekey.Key]bool
+	// IsOverwritten has the keys of IsEdited whose last change is a merge that replaces the carried version.
+	IsOverwritten map[filekey.Key]bool
 	// Parent is the parent of the oldest commit that is a carry.
 	Parent oid.ID
 
@@ -80,7 +83,7 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 	history := &History{
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
 		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
-		amendedRevisions: map[filekey.Key]string{}, ReplacesEdit: map[filekey.Key]bool{},
+		amendedRevisions: map[filekey.Key]string{}, ReplacesEdit: map[filekey.Key]bool{}, IsOverwritten: map[filekey.Key]bool{},
 	}
 	for _, id := range history.commits {
 		if err := history.addCarry(id); err != nil {
@@ -218,6 +221,7 @@ func (h *History) addCarry(id oid.ID) error {
 
 // findLastEdit returns the index of the last commit that gives file a version that it neither carries nor has from a parent, or -1.
 // A requested file was carried at its head, so a merge that replaces it with the other side's version edits it too.
+// So does a merge in which the user chose to keep it. findLastEdit also sets IsOverwritten.
 func (h *History) findLastEdit(file File) (int, error) {
 	for index, id := range slices.Backward(h.commits) {
 		commit, err := h.store.workingCopy.ReadCommit(id)
@@ -232,11 +236,18 @@ func (h *History) findLastEdit(file File) (int, error) {
 		isChanged := len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0])
 		isOverwritten := file.IsRequested && len(commit.Parents) > 1 &&
 			versions[1].ID == file.ID && versions[0].ID != file.ID
-		if isOverwritten || (isChanged && (!isCarry || versions[0] != file.File)) {
+		isKept := len(commit.Parents) > 1 && versions[0].ID == file.ID && strings.Contains(commit.Message, FormatKeepTrailer(file))
+		h.IsOverwritten[file.GetKey()] = isOverwritten && slices.Contains(versions[2:], versions[0])
+		if isOverwritten || isKept || (isChanged && (!isCarry || versions[0] != file.File)) {
 			return index, nil
 		}
 	}
 	return -1, nil
+}
+
+// FormatKeepTrailer returns the line with which a merge's message records that the user chose file over the other side's version.
+func FormatKeepTrailer(file File) string {
+	return "Causal-Keep: " + file.Revision + " " + file.ID.String() + "\n"
 }
 
 // ListFiles returns the carried files that isSelected accepts, in key order.

@@ -38,6 +38,8 @@ type Ledger struct {
 	ConfirmedMerge string `json:"confirmed_merge,omitempty"`
 	// MergedTips are the sources of the last runs of "git causal merge", oldest first.
 	MergedTips []MergedTip `json:"merged_tips,omitempty"`
+	// ReportedReplacements identifies the elements of the last api.LockList.Replacements, of which the user has been told.
+	ReportedReplacements []string `json:"reported_replacements,omitempty"`
 	// AdoptedLFSLocks has the ids in the cache of git-lfs as of the last contact. Held says which of them are live.
 	AdoptedLFSLocks map[string]bool `json:"adopted_lfs_locks,omitempty"`
 }
@@ -76,7 +78,7 @@ func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledg
 func (l Ledger) clone() Ledger {
 	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
 	l.Retracting = maps.Clone(l.Retracting)
-	l.MergedTips = slices.Clone(l.MergedTips)
+	l.MergedTips, l.ReportedReplacements = slices.Clone(l.MergedTips), slices.Clone(l.ReportedReplacements)
 	l.AdoptedLFSLocks = maps.Clone(l.AdoptedLFSLocks)
 	return l
 }
@@ -88,6 +90,7 @@ func (l Ledger) IsEqual(other Ledger) bool {
 		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion && l.SeenEpoch == other.SeenEpoch &&
 		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
 		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) && slices.Equal(l.MergedTips, other.MergedTips) &&
+		slices.Equal(l.ReportedReplacements, other.ReportedReplacements) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
 }
 
