@@ -29,6 +29,8 @@ type User struct {
 	// Roles is keyed by repository name.
 	Roles  map[string]Role `json:"roles"`
 	Tokens []Token         `json:"tokens"`
+	// Quota has the limits that an admin has set. The others are those of DefaultQuota.
+	Quota Quota `json:"quota,omitzero"`
 }
 
 // UserList is the reply to GET /api/v1/users.

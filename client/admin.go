@@ -39,6 +39,17 @@ func (c *Client) SetAdmin(ctx context.Context, user string, isAdmin bool) (api.U
 	return write[api.User](ctx, c, http.MethodPut, formatUserPath(user, "/admin"), api.SetAdminRequest{IsAdmin: isAdmin})
 }
 
+// SetQuota replaces the quota of user.
+func (c *Client) SetQuota(ctx context.Context, user string, quota api.Quota) (api.User, error) {
+	return write[api.User](ctx, c, http.MethodPut, formatUserPath(user, "/quota"), quota)
+}
+
+// ListQuotas returns every user's quota and usage, with those nearest to a limit first.
+func (c *Client) ListQuotas(ctx context.Context) (usages []api.QuotaUsage, isStale bool, err error) {
+	reply, isStale, err := read[api.QuotaList](ctx, c, "/api/v1/quotas")
+	return reply.Users, isStale, err
+}
+
 // CreateToken creates a token for user. No later call returns its Secret.
 func (c *Client) CreateToken(ctx context.Context, user string, request api.CreateTokenRequest) (api.Token, error) {
 	return write[api.Token](ctx, c, http.MethodPost, formatUserPath(user, "/tokens"), request)

@@ -41,7 +41,7 @@ func (r *replica) listenToClients() error {
 
 		NewReplyByteCounter: metrics.newReplyByteCounter,
 	})
-	metrics.registerReplica(r, handler.CountWatchers)
+	metrics.registerReplica(r, handler)
 	metrics.registerLimits(handler.ListLimitStatistics)
 	server := httpapi.NewServer(r.addHealthChecks(handler), r.logger)
 	r.addStop(func() error {

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
@@ -72,7 +73,7 @@ func (m *metrics) newReplyByteCounter(pattern string) func(byteCount float64) {
 }
 
 // registerReplica adds the values that are read from r at each scrape.
-func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
+func (m *metrics) registerReplica(r *replica, handler *httpapi.Handler) {
 	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		samples := sampleWriter(output)
 		status := r.node.GetStatus()
@@ -84,15 +85,21 @@ func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
 			}
 		}
 		samples.writeObjects(r.objects.GetStatistics())
-		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(countWatchers()))
+		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(handler.CountWatchers()))
+		samples.writeCounter("causal_quota_refusals_total", "Requests refused for their user's request rate or watches.", handler.CountQuotaRefusals())
 		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.CountProvisionalPushes()))
 		if freeBytes, err := r.directory.GetFreeBytes(); err == nil {
 			samples.writeGauge("causal_data_free_bytes", "Free space in the data directory's file system.", float64(freeBytes))
 		}
-		// Read fails only while the replica stops, and these two are then omitted.
+		// Read fails only while the replica stops, and these are then omitted.
 		_ = r.store.Read(func(view *state.View) error {
 			samples.writeGauge("causal_locks", "Live locks in all repositories.", float64(view.CountLocks()))
 			samples.writeCounter("causal_commands_total", "Commands that the cluster has accepted.", view.GetSequence())
+			for _, usage := range handler.ListQuotaUsages(view) {
+				if share := usage.GetHighestShare(); share >= 0.5 {
+					samples.writeLabeledGauge("causal_user_quota_ratio", "Highest share of a quota that the user takes, if it is at least half.", "user", usage.User, share)
+				}
+			}
 			return nil
 		})
 	}))

@@ -29,6 +29,8 @@ func newUserCommand() *cobra.Command {
 		remote.newCommand("promote NAME", "Make a user a cluster admin", newSetAdminAction(true)),
 		remote.newCommand("demote NAME", "End a user's cluster admin rights", newSetAdminAction(false)),
 		remote.newCommand("offboard NAME", "Remove a user's tokens and roles, and release all their locks", offboardUser),
+		newUserQuotaCommand(&remote),
+		remote.newCommand("usage", "List how much of their quotas the users take, the highest first", listQuotaUsages),
 		newUserResumeCommand(&remote),
 		newUserBootstrapCommand(),
 		newGroupCommand("token", "Manage a user's tokens",

@@ -261,7 +261,7 @@ func addToken(user *state.User, token state.Token) error {
 }
 
 func describeUser(user state.User) api.User {
-	described := api.User{Name: user.Name, IsAdmin: user.IsAdmin, Roles: map[string]api.Role{}, Tokens: []api.Token{}}
+	described := api.User{Name: user.Name, IsAdmin: user.IsAdmin, Roles: map[string]api.Role{}, Tokens: []api.Token{}, Quota: api.Quota(user.Quota)}
 	for repository, role := range user.Roles {
 		described.Roles[repository] = api.Role(role.String())
 	}

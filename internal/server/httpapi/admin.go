@@ -20,6 +20,8 @@ func (h *Handler) listAdminRoutes() []route {
 		{"POST " + apiRoot + "/users", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.createUser)},
 		{"GET " + userRoot, accessUser, small, serveQuery(h.getUser)},
 		{"PUT " + userRoot + "/admin", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.setAdmin)},
+		{"PUT " + userRoot + "/quota", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.setQuota)},
+		{"GET " + apiRoot + "/quotas", accessClusterAdmin, list, serveQuery(h.listQuotas)},
 		{"POST " + userRoot + "/tokens", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.createToken)},
 		{"DELETE " + userRoot + "/tokens/{id}", accessUser, small, serveJSON(h, maxSmallBodySize, h.revokeToken)},
 		{"POST " + userRoot + "/resume", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.resumeTokens)},

@@ -58,6 +58,11 @@ func (s *Service) lockWithTimeout(ctx context.Context, request Request, body api
 
 // routeLock evaluates the request here, unless the disk has no room for the Git objects that it needs.
 func (s *Service) routeLock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
+	release, err := s.reserveLocks(ctx, request.Caller.Name, body.Paths)
+	if err != nil {
+		return api.LockList{}, nil, err
+	}
+	defer release()
 	if substitute, isFound := s.objects.FindSubstitute(request.Repository); isFound {
 		return s.lockThroughPeer(ctx, substitute, request, body)
 	}
@@ -221,6 +226,15 @@ func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant 
 	}
 	reply := api.LockList{Locks: make([]api.Lock, len(selected))}
 	grant.Locks = make([]proposedLock, 0, len(selected))
+	var added state.LockUsage
+	for _, check := range selected {
+		if check.Record.Holder != w.request.Caller.Name {
+			added = added.Add(state.LockUsage{Count: 1, PathBytes: int64(len(check.Record.Path))}, 1)
+		}
+	}
+	if err := w.checkLockQuota(added); err != nil {
+		return api.LockList{}, err
+	}
 	for index, check := range selected {
 		reply.Locks[index] = w.grantLock(*check, now, grant)
 	}

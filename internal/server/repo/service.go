@@ -66,10 +66,11 @@ type Service struct {
 	// forwardTimeout is defaultForwardTimeout, except in tests.
 	forwardTimeout time.Duration
 
-	watchers   fileWatchers
-	sequencers sequencers
-	refusals   refusalCounter
-	unlanded   sync.Map // repository name -> *unlandedIndex
+	watchers     fileWatchers
+	sequencers   sequencers
+	refusals     refusalCounter
+	pendingLocks pendingLocks
+	unlanded     sync.Map // repository name -> *unlandedIndex
 
 	// journalMutex orders provisional pushes and the removal of replayed ones.
 	journalMutex sync.Mutex

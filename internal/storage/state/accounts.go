@@ -1,6 +1,10 @@
 package state
 
-import "time"
+import (
+	"time"
+
+	"causal.example/causal/api"
+)
 
 // Role is a user's access to a repository. Each role includes the lower ones.
 type Role uint8
@@ -23,7 +27,19 @@ type User struct {
 	IsAdmin bool            `cbor:"2,keyasint,omitempty"`
 	Roles   map[string]Role `cbor:"3,keyasint,omitempty"`
 	Tokens  []Token         `cbor:"4,keyasint,omitempty"`
+	Quota   Quota           `cbor:"5,keyasint,omitzero"`
 }
+
+// Quota is the stored form of api.Quota.
+type Quota struct {
+	LockCount         int64 `cbor:"1,keyasint,omitempty"`
+	LockPathBytes     int64 `cbor:"2,keyasint,omitempty"`
+	WatchCount        int64 `cbor:"3,keyasint,omitempty"`
+	RequestsPerSecond int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// GetQuota returns the user's quota, with the default for each limit that no admin has set.
+func (u User) GetQuota() api.Quota { return api.Quota(u.Quota).FillDefaults() }
 
 // GetRole returns the user's role in a repository.
 func (u User) GetRole(repository string) Role {

@@ -201,6 +201,9 @@ func buildWrite(next *operation, index int, sequence uint64) (built *write, err 
 }
 
 func (r *applyRun) addWrite(added *write) {
+	if added.key[0] == tableFile {
+		r.store.getOpenOverlay().lockUsageChanges.replaceFile(r.view.revision.findFileInMemory(added.key), added.file)
+	}
 	r.addBareWrite(added)
 	if file := added.file; file != nil && file.Lock != nil {
 		r.addBareWrite(newLockIndexWrite(added))

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,7 @@ type memoryIndex struct {
 	records    [tableResidentEnd]*btree.BTreeG[treeEntry[item]]
 	locksByKey *btree.BTreeG[treeEntry[VersionedFile]] // by key in tableFile
 	locksByID  *btree.BTreeG[treeEntry[VersionedFile]]
+	lockUsages lockUsages
 	newest     *residentMap
 }
 
@@ -52,7 +54,7 @@ type residentMap struct {
 func newMemoryIndex() memoryIndex {
 	created := memoryIndex{
 		locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](),
-		newest: &residentMap{},
+		lockUsages: lockUsages{}, newest: &residentMap{},
 	}
 	for table := range created.records {
 		created.records[table] = newTree[item]()
@@ -60,11 +62,11 @@ func newMemoryIndex() memoryIndex {
 	return created
 }
 
-// clone takes constant time. It must not run concurrently with a write.
+// clone takes time only per holder. It must not run concurrently with a write.
 func (m *memoryIndex) clone() memoryIndex {
 	cloned := memoryIndex{
 		locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(),
-		newest: m.newest,
+		lockUsages: maps.Clone(m.lockUsages), newest: m.newest,
 	}
 	for table, tree := range m.records {
 		cloned.records[table] = tree.Clone()
@@ -127,8 +129,10 @@ func (m *memoryIndex) replaceLock(key string, file *VersionedFile) {
 	if file == nil {
 		change = m.locksByKey.Delete
 	}
+	previous, wasHeld := change(treeEntry[VersionedFile]{key, file})
+	m.lockUsages.replaceFile(previous.value, file)
 	// The migration of a sidecar's lock gives its id to the owner, whose key precedes that of the sidecar.
-	if previous, wasHeld := change(treeEntry[VersionedFile]{key, file}); wasHeld && findInTree(m.locksByID, previous.value.Lock.ID) == previous.value {
+	if wasHeld && findInTree(m.locksByID, previous.value.Lock.ID) == previous.value {
 		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})
 	}
 	if file != nil {

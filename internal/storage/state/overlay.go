@@ -49,6 +49,8 @@ type overlay struct {
 	buckets []atomic.Pointer[write]
 	tables  [math.MaxUint8 + 1]overlayTable
 
+	lockUsageChanges lockUsageChanges
+
 	writeCount, maxWriteCount, byteCount int
 	// merged is closed once the overlay is part of the base, or the store has failed.
 	merged chan struct{}
@@ -67,7 +69,10 @@ type sortedWrites struct {
 
 func newOverlay(start uint64, size int) *overlay {
 	buckets := make([]atomic.Pointer[write], (2*size/shardCount+1)*shardCount)
-	return &overlay{start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{})}
+	return &overlay{
+		start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{}),
+		lockUsageChanges: lockUsageChanges{usages: lockUsages{}},
+	}
 }
 
 func (o *overlay) isFull() bool {

@@ -137,7 +137,7 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		return nil, err
 	}
 	prepared.requiredIndexes = make(map[string]int, len(prepared.operations))
-	prepared.writes = writeGroup{tables: map[byte]*writeList{}, keys: make([]string, 0, len(writes))}
+	prepared.writes = writeGroup{tables: map[byte]*writeList{}, keys: make([]string, 0, len(writes)), lockUsages: lockUsages{}}
 	for index, next := range prepared.operations {
 		if next.isRequired {
 			prepared.requiredIndexes[next.key] = index
@@ -149,9 +149,12 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		case built == nil:
 		case next.predicted != nil || next.kind == operationAppend || next.key[0] == tableStage:
 			prepared.lateIndexes = append(prepared.lateIndexes, index)
-		case built.file != nil && built.file.Lock != nil:
+		case built.file != nil:
+			prepared.writes.lockUsages.replaceFile(versions.view.revision.findFileInMemory(built.key), built.file)
 			prepared.writes.addWrite(built)
-			prepared.writes.addWrite(newLockIndexWrite(built))
+			if built.file.Lock != nil {
+				prepared.writes.addWrite(newLockIndexWrite(built))
+			}
 		default:
 			prepared.writes.addWrite(built)
 		}

@@ -64,6 +64,19 @@ func (m viewModel) checkView(t *rapid.T, view *View) {
 	}
 }
 
+// checkLockUsage needs the newest view.
+func checkLockUsage(t *rapid.T, view *View) {
+	expected := lockUsages{}
+	for file := range view.ScanLocks(string(testKeys), "", "") {
+		expected.replaceFile(nil, file)
+	}
+	for _, holder := range append(slices.Collect(maps.Keys(expected)), "alice") {
+		if usage := view.GetLockUsage(holder); usage != expected[holder] {
+			t.Fatalf("lock usage of %q = %v; expected %v", holder, usage, expected[holder])
+		}
+	}
+}
+
 // Overlays of a few writes are merged in the background while views stay open.
 // A second store, which never merges, must have the same digest.
 func TestViewsMatchAModelWhereverTheirWritesAre(t *testing.T) {
@@ -111,6 +124,7 @@ func TestViewsMatchAModelWhereverTheirWritesAre(t *testing.T) {
 			"flush":       func(*rapid.T) { flushStore(t, store) },
 			"": func(rt *rapid.T) {
 				readValue(t, store, func(view *View) any { model.checkView(rt, view); return nil })
+				readValue(t, store, func(view *View) any { checkLockUsage(rt, view); return nil })
 			},
 		})
 		for view, expected := range openViews {
