@@ -242,6 +242,22 @@ func TestResentBranchHasTheLostTrunkCommitThatItMergedOrStartedFrom(t *testing.T
 	}
 }
 
+func TestResendRepeatsAnEditOfACarriedAssetAndItsSidecar(t *testing.T) {
+	s, alice, bob, restore := startStudioWithLostBranch(t)
+	bob.runCausal("lock", "--sync", harbor)
+	bob.WriteFile(harbor, "harbor v2")
+	bob.WriteFile(harbor+".meta", "guid: 0123456789abcdef0123456789abcdef\n")
+	bob.runCausal("submit", "-m", "Edit the harbor")
+	tip := s.getTip("main")
+	restore()
+	alice.runCausal("resend")
+
+	bob.runCausal("resend")
+
+	require.Equal(t, tip, s.getTip("main"))
+	s.expectLocks()
+}
+
 func TestResendRepeatsABranchBeforeItsSquash(t *testing.T) {
 	s, alice, _, restore := startStudioWithLostBranch(t)
 	alice.RunGit("switch", "main")

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -179,7 +180,8 @@ func (r *resender) repeatPush(ctx context.Context, update lockview.RefUpdate, ol
 	switch err := r.pushUnderLocks(ctx, update, oldTip); api.GetCode(err) {
 	case api.CodeRefMoved:
 		delete(r.serverTips, branch)
-	case api.CodeNoLock, api.CodeHeld, api.CodeBehind, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
+	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
+		api.CodeKeyClash, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
 		r.obstacles[branch] = "the server refuses it now"
 	default:
 		if err != nil {
@@ -236,8 +238,15 @@ func (r *resender) pushUnderLocks(ctx context.Context, update lockview.RefUpdate
 		branch, _, err = r.server.GetBranch(ctx, update.GetBranch())
 	}
 	if err == nil && branch.Scope != "" {
+		var carryCommit oid.ID
+		if carryCommit, err = r.repeatCarry(ctx, branch.Scope, update.NewTip); err != nil {
+			return err
+		}
+		if !carryCommit.IsZero() {
+			defer func() { err = cmp.Or(err, r.dropPrivateBranch(context.WithoutCancel(ctx))) }()
+		}
 		var locks []api.Lock
-		locks, err = r.lockChangedFiles(ctx, branch, base, update.NewTip)
+		locks, err = r.lockChangedFiles(ctx, branch, cmp.Or(carryCommit, base), update.NewTip)
 		defer func() { err = cmp.Or(err, r.releaseOwnLocks(context.WithoutCancel(ctx), locks)) }()
 	}
 	if err == nil {
@@ -247,6 +256,29 @@ func (r *resender) pushUnderLocks(ctx context.Context, update lockview.RefUpdate
 		return err
 	}
 	return r.workingCopy.WriteTrackingRef(ctx, update.GetBranch(), update.NewTip)
+}
+
+// repeatCarry makes the last carry among the unpushed ancestors of tip the private branch, as "lock --sync" had: only
+// that base revision can lock the carried files. It returns zero if there is none, or if the server refuses it.
+// It replaces an earlier private branch, which the next sync pushes again.
+func (r *resender) repeatCarry(ctx context.Context, scope string, tip oid.ID) (oid.ID, error) {
+	commits, err := r.workingCopy.ListUnpushed(ctx, tip)
+	for _, id := range slices.Backward(commits) {
+		commit, err := r.workingCopy.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if !carry.IsCarryCommit(commit) {
+			continue
+		}
+		base := r.base
+		err = r.pushPrivateBranch(ctx, scope, id, commit.Parents[0])
+		if r.base = base; isRefusedEdit(err) {
+			return oid.Zero, nil
+		}
+		return id, err
+	}
+	return oid.Zero, err
 }
 
 // restoreBranch registers a branch that the server has lost in the scope that the clone
