@@ -194,6 +194,8 @@ func TestResendDiscardTakesTheMissingCommitsOffTheLocalBranch(t *testing.T) {
 	studio.expectPushed("main", harbor, "harbor v0")
 	require.Equal(t, lostRevision, alice.RunGit("for-each-ref", "--format=%(objectname)", "refs/causal/archived"))
 	require.NotContains(t, alice.runCausal("status"), resendAdvice)
+	alice.runCausal("submit")
+	studio.expectPushed("main", harbor, "harbor v0")
 }
 
 func TestResendRecoversWorkThatAStockCloneHasAlreadyDropped(t *testing.T) {

@@ -38,6 +38,51 @@ func TestResendOnAMovedBranchLeavesTheSameCommitsAsUnpushedWork(t *testing.T) {
 	})
 }
 
+func TestResendRepeatsAFastForwardToAStoredCommitOnlyOnItsOldTip(t *testing.T) {
+	t.Parallel()
+	for name, hasMoved := range map[string]bool{"unchanged branch": false, "moved branch": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSingleReplicaStudio(t)
+			alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+			bob.Run("sh", "-c", "git push origin main:refs/heads/staging && git switch -c feature")
+			featureTip := bob.edit(docks, "docks v1")
+			restore := s.createBackup()
+			alice.Run("sh", "-c", "git fetch && git switch staging && git merge --ff-only origin/feature && git push")
+			restore()
+			if hasMoved {
+				bob.RunGit("switch", "staging")
+				bob.edit(crate, "crate v1")
+			}
+
+			output := alice.runCure(alice.runCausal("status"))
+
+			require.Equal(t, !hasMoved, featureTip == s.getTip("staging"))
+			if hasMoved {
+				alice.submitUnpushedWork(output)
+			}
+			s.expectPushed("staging", docks, "docks v1")
+			alice.expectNothingToResend()
+		})
+	}
+}
+
+func TestSubmitOfALostBranchThatWasNotResentKeepsItsScope(t *testing.T) {
+	s, restore := startRestorableStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.Run("sh", "-c", "git switch -c release && git push -u -o scope=stable origin release")
+	restore()
+	alice.runCausal("resend", "--discard")
+	alice.CommitFile(notes, "release only\n")
+
+	refusal, err := alice.TryRun("git", "causal", "submit")
+
+	require.Error(t, err)
+	alice.runCure(refusal)
+	branch, _, err := s.NewClient("admin", "a").GetBranch(t.Context(), "release")
+	require.NoError(t, err)
+	require.Equal(t, "stable", branch.Scope)
+}
+
 func TestResendKeepsTheRevertOfAMissingEditUntilThatIsBack(t *testing.T) {
 	s, restore := startRestorableStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")

@@ -21,10 +21,10 @@ func (s *Service) ListEpochs(ctx context.Context, request Request) (list api.Epo
 	})
 }
 
-// formatAcknowledgement returns the line that acknowledges attempt, which has committed. A repeated
-// push has written nothing, so it gets the local sequence number, which is not below that of its first attempt.
-func (s *Service) formatAcknowledgement(attempt *pushAttempt) string {
-	return api.FormatAcknowledgement(api.Acknowledgement{
-		Epoch: attempt.epoch, Sequence: cmp.Or(attempt.commitSequence, s.database.GetSequence()),
-	}, attempt.submitOldTip)
+// finishPush acknowledges attempt, which has committed, and completes its option "unlock". A repeated push
+// has written nothing, so it gets the local sequence number, which is not below that of its first attempt.
+func (s *Service) finishPush(ctx context.Context, request Request, attempt *pushAttempt) {
+	acknowledgement := api.Acknowledgement{Epoch: attempt.epoch, Sequence: cmp.Or(attempt.commitSequence, s.database.GetSequence())}
+	attempt.messages = append(attempt.messages, api.FormatAcknowledgement(acknowledgement, attempt.submitOldTip))
+	s.finishUnlock(ctx, request, attempt)
 }

@@ -169,7 +169,7 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	if err != nil {
 		return nil, err
 	}
-	s.finishUnlock(ctx, request, attempt)
+	s.finishPush(ctx, request, attempt)
 	return append(attempt.messages, s.describeStrandedEdits(ctx, request, attempt.plan)...), nil
 }
 

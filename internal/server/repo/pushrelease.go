@@ -43,7 +43,6 @@ func (s *session) selectLocksBefore(reader state.Reader, files []chain.FileID, s
 // from ever committing. So the push misses a lock that the pusher got after its view.
 // The local state now includes every such grant, and nearly always has none. A lock from after the push stays.
 func (s *Service) finishUnlock(ctx context.Context, request Request, attempt *pushAttempt) {
-	attempt.messages = append(attempt.messages, s.formatAcknowledgement(attempt))
 	if !attempt.options.unlock {
 		return
 	}

@@ -57,7 +57,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	if err != nil {
 		return nil, err
 	}
-	s.finishUnlock(ctx, request, next.attempt)
+	s.finishPush(ctx, request, next.attempt)
 	return append(next.attempt.messages, api.SubmittedPrefix+next.landing.revision.String()), nil
 }
 

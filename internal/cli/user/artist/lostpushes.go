@@ -51,7 +51,7 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 // buildUpdateQuery returns the query whose revision is missing unless the server's state has update.
 func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
 	if update.RemovedTip.IsZero() {
-		return api.BranchRevision{Ref: update.Ref, Revision: update.NewTip.String(), AfterSequence: update.AfterSequence}
+		return api.BranchRevision{Ref: update.Ref, Revision: cmp.Or(update.Submitted, update.NewTip).String(), AfterSequence: update.AfterSequence}
 	}
 	// The removal itself has the number AfterSequence, if it is kept.
 	return api.BranchRevision{Ref: update.Ref, Revision: update.RemovedTip.String(), IsRemoval: true, AfterSequence: max(update.AfterSequence, 1) - 1}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lockview"
@@ -33,6 +35,8 @@ type missingWork struct {
 	commits []workcopy.CommitSummary
 	// isOwn has those of commits that the user has committed, or that a push of this clone brought to Branch.
 	isOwn map[oid.ID]bool
+	// lostTip is the tip of the newest lost push of this clone that Commit contains, or zero.
+	lostTip oid.ID
 }
 
 // listCommits returns the user's or the others' missing commits, except merges.
@@ -101,10 +105,16 @@ func (s *Session) refuseLostScope(ctx context.Context, branch api.Branch) error 
 		return nil
 	}
 	record, _ := s.store.ReadPushRecord() // Resend reports a corrupt record.
-	if scope := record.FindLastUpdate(api.BranchRefPrefix + branch.Name).Scope; scope == "" || scope == branch.Scope {
+	last := record.FindLastUpdate(api.BranchRefPrefix + branch.Name)
+	if last.Scope == "" || last.Scope == branch.Scope {
 		return nil
 	}
-	return s.RefuseMissingWork(ctx)
+	if err := s.RefuseMissingWork(ctx); err != nil || !last.IsSettled || last.NewTip.IsZero() {
+		return err
+	}
+	return refuse(api.CodeAmbiguousScope,
+		"Branch "+explain.FormatName(branch.Name)+" was in scope "+explain.FormatName(last.Scope)+" before the server lost it. Nothing was pushed.",
+		"Create it there again:  "+shellescape.QuoteCommand([]string{"git", "push", "-u", "-o", "scope=" + last.Scope, s.workingCopy.Remote, branch.Name}))
 }
 
 // RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused

@@ -208,6 +208,7 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.Kept
 		return nil, graph.err
 	}
 	for _, work := range c.listNewestTips(current) {
+		work.lostTip = c.findLostTip(work)
 		isNeeded, err := c.isWorkNeeded(ctx, work)
 		if err != nil {
 			return nil, err
@@ -253,13 +254,22 @@ func (c *refCheck) listNewestTips(candidates []workcopy.KeptRef) []missingWork {
 	return slices.DeleteFunc(tips, func(work missingWork) bool { return isContained[branchCommit{work.Branch, work.Commit}] })
 }
 
-// isWorkNeeded reports whether work has a lost or provisional push of the clone, or a missing commit that a follower of its branch has.
+// findLostTip returns the value of work.lostTip.
+func (c *refCheck) findLostTip(work missingWork) oid.ID {
+	commits := []oid.ID{work.Commit}
+	for _, commit := range work.commits {
+		commits = append(commits, commit.Parents...)
+	}
+	if index := slices.IndexFunc(commits, func(commit oid.ID) bool { return c.lostPushes[branchCommit{work.Branch, commit}].IsLost }); index >= 0 {
+		return commits[index]
+	}
+	return oid.Zero
+}
+
+// isWorkNeeded reports whether work has a lost push of the clone, the commit of a kept ref, or a missing commit that a follower of its branch has.
 func (c *refCheck) isWorkNeeded(ctx context.Context, work missingWork) (bool, error) {
-	isLostPush := func(commit oid.ID) bool { return c.lostPushes[branchCommit{work.Branch, commit}].IsLost }
-	if isLostPush(work.Commit) || slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
-		return slices.ContainsFunc(commit.Parents, isLostPush) || slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool {
-			return ref.Kind == workcopy.KeptProvisional && ref.Branch == work.Branch && ref.Commit == commit.ID
-		})
+	if !work.lostTip.IsZero() || slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool {
+		return ref.Branch == work.Branch && slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool { return commit.ID == ref.Commit })
 	}) {
 		return true, nil
 	}
@@ -281,11 +291,8 @@ func (c *refCheck) findOwnCommits(work missingWork, ownEmail string) map[oid.ID]
 	for _, commit := range work.commits {
 		isOwn[commit.ID] = isOwn[commit.ID] || commit.CommitterEmail == ownEmail
 		update := c.lostPushes[branchCommit{work.Branch, commit.ID}]
-		if !update.HasOldTip {
-			continue
-		}
-		// An old tip that the clone never fetched hides which of the ancestors the branch already had.
-		if update.NewTip != commit.ID {
+		// Without the server's merge, the clone may lack the old tip, which tells the ancestors that the branch already had.
+		if !update.HasOldTip || update.NewTip != commit.ID {
 			continue
 		}
 		isEarlier := map[oid.ID]bool{}

@@ -35,14 +35,14 @@ func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
 	}
 	kept := slices.DeleteFunc(slices.Clone(work.commits), func(commit workcopy.CommitSummary) bool { return !isKept(commit) })
 	omitted := slices.DeleteFunc(slices.Clone(work.commits), isKept)
-	hasKeptWork := len(kept) > 0 || (len(work.commits) == 0 && !r.options.Discards)
+	hasKeptWork := len(kept) > 0 || (!work.lostTip.IsZero() && !r.options.Discards)
 	if hasKeptWork && len(followers[work.Branch]) == 0 {
 		if err := workcopy.WriteRefs(ctx, r.workingCopy.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
 			return err
 		}
 		followers[work.Branch] = []string{work.Branch}
 	}
-	newestKept := work.Commit
+	newestKept := cmp.Or(work.lostTip, work.Commit)
 	if len(kept) > 0 {
 		newestKept = kept[0].ID
 	}
@@ -88,8 +88,10 @@ func (r *resender) describeKeptWork(ctx context.Context, work missingWork, carri
 		cmp.Or(r.obstacles[work.Branch], "the branch is not where that push found it"))
 	if carrier == "" {
 		command := "git merge --no-edit " + shellescape.Quote(archivedRef)
-		if hasOmitted {
+		if hasOmitted && len(work.listCommits(true)) > 0 {
 			command = work.formatCherryPick()
+		} else if hasOmitted {
+			command = fmt.Sprintf("git merge --no-edit %.12s", cmp.Or(work.lostTip, work.Commit))
 		}
 		r.addRemaining("%s No local branch has its commits any longer, and they are kept at %s\nIf they are still needed, on that branch:  %s",
 			summary, archivedRef, command)
