@@ -89,7 +89,7 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 		workingCopy.Close()
 		return nil, err
 	}
-	s.early.server, workingCopy.IsReplicaStale = s.server, s.isReplicaStale
+	s.early.server, workingCopy.MayRewind = s.server, s.mayRewindTrackingRef
 	s.followReplica()
 	return s, nil
 }
@@ -165,16 +165,6 @@ func (s *Session) runWithFailover(ctx context.Context, download func() error) er
 
 func (s *Session) fetchCommits(ctx context.Context, branches []string, revisions []oid.ID) error {
 	return s.runWithFailover(ctx, func() error { return s.workingCopy.Fetch(ctx, branches, revisions) })
-}
-
-// isReplicaStale reports that no replica has a majority, or that the one in use has provisional pushes left to replay.
-func (s *Session) isReplicaStale(ctx context.Context) (bool, error) {
-	_, isStale, err := s.server.ListMissingRevisions(ctx, nil)
-	s.followReplica()
-	if isStale {
-		s.notifyInfo("The replica's tip is stale, and lacks commits that this clone already has, so it was not fetched.")
-	}
-	return isStale, err
 }
 
 func (s *Session) useReplica(replicaURL string) {

@@ -25,16 +25,23 @@ func (c *Copy) Fetch(ctx context.Context, branches []string, revisions []oid.ID)
 		return nil
 	}
 	err := c.runFetch(ctx, c.withProgress(), c.formatRefspecs("", branches), revisions)
-	// Git exits with 1 if it has rejected an update. Only a current tip may remove commits from a remote-tracking ref.
+	// Git exits with 1 if it has rejected an update.
 	if len(branches) == 0 || !gitcli.HasExitCode(err, 1) {
 		return err
 	}
-	if c.IsReplicaStale != nil {
-		if isStale, err := c.IsReplicaStale(ctx); isStale || err != nil {
-			return err
+	var forced []string
+	for _, branch := range branches {
+		mayRewind := c.MayRewind == nil
+		if !mayRewind {
+			if mayRewind, err = c.MayRewind(ctx, branch); err != nil {
+				return err
+			}
+		}
+		if mayRewind {
+			forced = append(forced, branch)
 		}
 	}
-	return c.runFetch(ctx, c.withProgress(), c.formatRefspecs("+", branches), revisions)
+	return c.runFetch(ctx, c.withProgress(), c.formatRefspecs("+", forced), revisions)
 }
 
 // formatRefspecs returns the refspecs that update the remote-tracking refs of branches. prefix is "+" to force them.

@@ -33,8 +33,8 @@ type Copy struct {
 	Git gitcli.Runner
 	// Post, if set, reaches the same replica as Git, for transfers that need no git transport.
 	Post PostFunc
-	// IsReplicaStale, if set, reports whether the tips of the replica that Git reaches may lack acknowledged pushes.
-	IsReplicaStale func(ctx context.Context) (bool, error)
+	// MayRewind, if set, reports whether a fetch may remove commits from the remote-tracking ref of branch.
+	MayRewind func(ctx context.Context, branch string) (bool, error)
 	// PushURL, if set, replaces the push URLs of Remote, which may name a mirror or lack the credentials.
 	PushURL string
 	// Root is the absolute path of the working tree.
