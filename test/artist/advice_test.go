@@ -52,7 +52,7 @@ func TestSyncAdvisesARescueOfAnUncommittedSidecar(t *testing.T) {
 	refusal := bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor)
 
 	require.Contains(t, refusal, "git causal rescue "+harborMeta)
-	bob.runCure(bob.runCure(refusal))
+	bob.Run("sh", "-c", listCures(bob.runCure(refusal))[1])
 	bob.expectFile(harbor, "harbor v2")
 	bob.expectFile(harborMeta, formatSettings(harborGUID, 1, 1024))
 	studio.expectLocks(harbor + ":bob")
