@@ -312,7 +312,7 @@ func (p *pursuit) describeState(actor *workingCopy) string {
 // isPathSelected reports whether a command names path, its directory or all files.
 func isPathSelected(command, path string) bool {
 	return slices.ContainsFunc(strings.Fields(command), func(word string) bool {
-		return word == path || word == "--all" || strings.HasPrefix(path, word+"/")
+		return getOwnerPath(word) == path || word == "--all" || strings.HasPrefix(path, word+"/")
 	})
 }
 
