@@ -48,8 +48,8 @@ func TestSparseCloneUploadsALostObjectWithTheAdvisedCommand(t *testing.T) {
 	s.deleteServerCopy("lost")
 	require.NoError(t, os.RemoveAll(carol.GetPath(".git/lfs/objects")))
 
-	_, advice, _ := strings.Cut(carol.RunExpectingFailure("No replica has the object", "git", "lfs", "fetch"), "run: ")
-	command, _, _ := strings.Cut(advice, "\n")
+	_, advice, _ := strings.Cut(carol.RunExpectingFailure("No replica has the object", "git", "lfs", "fetch"), `run "`)
+	command, _, _ := strings.Cut(advice, `"`)
 	bob.Run("sh", "-c", command)
 
 	s.expectPushed("main", harbor, "lost")

@@ -166,7 +166,8 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	sizes, err := h.config.Objects.StatLFS(call.ctx, call.repository, ids)
 	for index, size := range sizes {
 		if size == objectsync.LostSize {
-			message := "No replica has the object. In a clone that has it, run: git lfs push --object-id origin " + ids[index].String()
+			// Git LFS appends text to the message.
+			message := `No replica has the object. In a clone that has it, run "git lfs push --object-id origin ` + ids[index].String() + `"`
 			results[index].Error = &batchError{http.StatusServiceUnavailable, message}
 			continue
 		}
