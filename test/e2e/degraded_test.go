@@ -206,3 +206,40 @@ func TestExpiredCertificateIsNamedAndFailsReadiness(t *testing.T) {
 	cluster.WaitForReplicas("a")
 	alice.RunGit("causal", "lock", skyPath)
 }
+
+func TestSubmitFailsOverFromAReplicaWithoutRoomToReplay(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	sizePath := restartOnSmallDisk(t, cluster, "c")
+	cluster.WaitForReplicas("a", "b", "c")
+	w := startWorkload(t, cluster, "a")
+	bob, carol := w.Clone("bob", "c"), w.Clone("carol", "c")
+	bob.RunGit("causal", "setup")
+	carol.RunGit("causal", "setup")
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
+	cluster.WaitForReplicas("a", "b")
+	admin := w.Clone("admin", "c")
+	admin.CommitFile("First.txt", "provisional")
+	require.Contains(t, admin.RunGit("push"), "provisional")
+	bob.RunGit("pull", w.GetURL("c"), "main")
+	setFreeBytes(t, sizePath, 30<<20)
+	w.alice.CommitFile("Table.txt", generateText(4<<20))
+	w.pushEdit("while c is full")
+	cluster.Heal()
+	waitForFailedGitRepair(t, cluster)
+	waitForLog(t, cluster, "c", "the replay of a provisional push failed")
+
+	for path, clone := range map[string]*testcluster.Shell{"Bob.txt": bob, "Carol.txt": carol} {
+		clone.CommitFile(path, "submitted")
+		clone.RunGit("causal", "submit")
+	}
+
+	w.alice.RunGit("pull")
+	require.Equal(t, "submitted", w.alice.ReadFile("Bob.txt"))
+	require.Equal(t, "submitted", w.alice.ReadFile("Carol.txt"))
+	setFreeBytes(t, sizePath, 120<<20)
+	testcluster.WaitUntil(t, "c has replayed its push", func() bool { return cluster.ReadMetric("c", "causal_provisional_pushes") == 0 })
+	require.Equal(t, "provisional", w.Clone("carol", "c").ReadFile("First.txt"))
+}
