@@ -1,5 +1,8 @@
 # Large commands on a slow link
 
+> The figures here with large uploads on packet-level links include the delay of [an emulator that was late](link-emulation.md#the-emulator-was-late), which was over half of
+> the grant p99. Comparisons between such runs need repeating before anything is built on them.
+
 ## Problem
 
 A pack of up to 256 KiB rides in its log entry, and entries reach a follower in order. At 20 Mbit/s one such entry holds all later ones for

@@ -1,5 +1,8 @@
 # What sets the slowest grants in `mixed`
 
+> The figures here with large uploads on packet-level links include the delay of [an emulator that was late](link-emulation.md#the-emulator-was-late), which was over half of
+> the grant p99. Comparisons between such runs need repeating before anything is built on them.
+
 ## Problem
 
 Grant p99 was 0.65 to 10 s against a target of 91 ms, and the driver was itself 47 to 225 ms late. Unless stated, the runs below are

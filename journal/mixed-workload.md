@@ -1,5 +1,8 @@
 # The workload `mixed`
 
+> The figures here with large uploads on packet-level links include the delay of [an emulator that was late](link-emulation.md#the-emulator-was-late), which was over half of
+> the grant p99. Comparisons between such runs need repeating before anything is built on them.
+
 ## Problem
 
 `crunch` arrives evenly, never merges and fetches one commit at a time, so only that was tuned. Traffic with stale merges,
