@@ -54,7 +54,7 @@ func TestOwnCommitsPushedFromAnotherCloneAreNotRebased(t *testing.T) {
 	}
 }
 
-func TestSubmitOmitsTheAcceptedCommitsThatAForcedUpdateRebased(t *testing.T) {
+func TestSubmitAsksAboutTheAcceptedCommitsThatAForcedUpdateRebased(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "b")
 	bob.RunGit("switch", "--create", "props")
@@ -68,7 +68,7 @@ func TestSubmitOmitsTheAcceptedCommitsThatAForcedUpdateRebased(t *testing.T) {
 	bob.RunGit("fetch")
 	bob.CommitFile(notes, "new\n")
 
-	bob.runCausal("submit")
+	bob.runCure(bob.RunExpectingFailure("A forced push has removed commits", "git", "causal", "submit"))
 
 	require.Equal(t, alice.GetRevision("HEAD"), bob.RunGit("rev-parse", "HEAD^@"))
 }

@@ -394,7 +394,7 @@ func TestKilledSubmitPublishesNoWithheldCarry(t *testing.T) {
 		s.expectPushed("main", docks, "docks v0")
 		s.bob.expectFile(docks, "docks v1")
 		s.bob.expectFile(harbor, "harbor v2")
-		require.Equal(t, 1, strings.Count(s.bob.RunGit("log", "--format=%s", "origin/main"), "Light the harbor"))
+		require.Equal(t, 1, strings.Count(s.bob.RunGit("log", "--no-merges", "--format=%s", "origin/main"), "Light the harbor"))
 		return wasKilled
 	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // "git rev-list" ends its walk by committer dates, and lists pushed commits as unpushed if a tip is older than they are.
-func TestRebasedCommitIsNotOlderThanItsParent(t *testing.T) {
+func TestMergedOrRebasedCommitIsNotOlderThanItsParent(t *testing.T) {
 	t.Parallel()
 	for name, command := range map[string][]string{"server": {"submit"}, "client": {"lock", "--sync", harbor}} {
 		t.Run(name, func(t *testing.T) {
@@ -18,7 +18,8 @@ func TestRebasedCommitIsNotOlderThanItsParent(t *testing.T) {
 
 			bob.runCausal(command...)
 
-			require.Equal(t, alice.RunGit("log", "-1", "--format=%H %ct"), bob.RunGit("log", "-1", "--format=%P %ct"))
+			require.Equal(t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD^"))
+			require.Equal(t, alice.RunGit("log", "-1", "--format=%ct"), bob.RunGit("log", "-1", "--format=%ct"))
 		})
 	}
 }

@@ -56,7 +56,7 @@ func TestFileBesideADirectoryWithItsKeyIsRefused(t *testing.T) {
 	}, "Maps/HARBOR.UMAP/Part.umap", "MAPS/Harbor.umap/Parts/Part.umap", "maps")
 }
 
-func TestRebasedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile(t *testing.T) {
+func TestMergedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "a")
 	bob.CommitFile("Build/Linux/flags.txt", "flags\n")

@@ -92,7 +92,7 @@ func TestKilledSubmitLandsOnce(t *testing.T) {
 		studio.expectLocks()
 		alice.expectFile(harbor, "harbor v1")
 		alice.expectStatus()
-		if count := strings.Count(alice.RunGit("log", "--format=%s", "origin/main"), "Light the harbor"); count != 1 {
+		if count := strings.Count(alice.RunGit("log", "--no-merges", "--format=%s", "origin/main"), "Light the harbor"); count != 1 {
 			t.Fatalf("after a kill at call %d the commit landed %d times", callCount, count)
 		}
 		return wasKilled

@@ -83,23 +83,6 @@ func TestKnownIssueSubmitPublishesAnInterruptedSwitchThatLooksLikeTheUsersWork(t
 		"git reset")
 }
 
-func TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	alice.CommitFile(cheatsPath, "on\n")
-	alice.RunGit("push", "origin", "HEAD:refs/heads/review")
-	bob.CommitFile("bob.txt", "bob\n")
-	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
-	alice.RunGit("revert", "--no-edit", "HEAD")
-
-	alice.runWronglyAccepted("pull", "--no-rebase")
-	alice.runWronglyAccepted("push")
-
-	bob.RunGit("pull")
-	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
-	bob.expectFile(cheatsPath, "on\n")
-}
-
 func TestKnownIssueStockPruneWithoutSetupDeletesAnUnpushedEdit(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
 	alice.runCausal("lock", harbor)
@@ -201,17 +184,4 @@ func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
 
 	testcluster.FailIfFixed(t, err == nil && !strings.Contains(output, crate), output)
 	require.ErrorContains(t, err, "sdir")
-}
-
-func TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange(t *testing.T) {
-	s := newStudio(t)
-	alice, _ := landAsSquash(s)
-	bob := s.join("bob", "a")
-	alice.Run("sh", "-c", revertHead+" && git push")
-
-	bob.runWronglyAccepted("pull", "--no-rebase", "origin", "props")
-	bob.runWronglyAccepted("push")
-
-	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
-	s.expectPushed("main", cheatsPath, "on\n")
 }

@@ -12,28 +12,6 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-func TestKnownIssueCherryPickSkipsAnEditThatWasOverwrittenWithNewBytes(t *testing.T) {
-	alice := newStudio(t).joinWithClone("alice", "a")
-	alice.runCausal("lock", harbor)
-	alice.WriteFile(harbor, "harbor v1")
-	alice.WriteFile(notes, "picked\n")
-	alice.runCausal("submit", "-m", "Edit two files")
-	picked := alice.GetRevision("HEAD")
-	alice.RunGit("restore", "--source", "HEAD~", notes)
-	alice.runCausal("submit", "-m", "Revert the notes")
-	alice.runCausal("restore", "--overwrite", picked+"~", harbor)
-	alice.expectFile(harbor, "harbor v0")
-	alice.WriteFile(harbor, "an edit of v0")
-	alice.runCausal("submit", "-m", "Overwrite the harbor")
-
-	output, err := alice.TryRun("git", "cherry-pick", picked)
-
-	testcluster.FailIfFixed(t, err != nil || alice.ReadFile(harbor) == "harbor v1", output)
-	require.Contains(t, output, "Kept this branch's later version of "+harbor)
-	alice.expectFile(harbor, "an edit of v0")
-	alice.expectFile(notes, "picked\n")
-}
-
 func TestKnownIssuePushWithoutSetupPublishesAnUneditedCarry(t *testing.T) {
 	s := addPropsBranch(newStudio(t))
 	bob := s.join("bob", "a")
@@ -155,19 +133,6 @@ func TestKnownIssueWaitsFormACycleAcrossScopes(t *testing.T) {
 		waiter.sendSignal(syscall.SIGKILL)
 		waiter.expectExit(-1)
 	}
-}
-
-func TestKnownIssueMergeDropsARevertAmongOver50ChangesOfASquashedFile(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := landAsSquash(s)
-	alice.CommitFile(notes, seededNotes)
-	alice.Run("sh", "-c", `for index in $(seq 50); do sed -i "4s/.*/four $index/" `+notes+` && git commit -qam "Edit $index" || exit; done`)
-	alice.RunGit("push")
-
-	bob.runWronglyAccepted("causal", "merge", "props")
-
-	require.Contains(t, bob.ReadFile(notes), "four 50")
-	testcluster.FailIfFixed(t, !strings.Contains(bob.ReadFile(notes), "cheat"), "the merge has the revert")
 }
 
 func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.T) {

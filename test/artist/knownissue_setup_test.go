@@ -52,29 +52,6 @@ func TestKnownIssueMirrorGetsNoLFSObjectsWithoutThePushHookOfSetup(t *testing.T)
 		`printf '#!/bin/sh\necho own hook\ngit lfs pre-push "$@"\n' >.git/hooks/pre-push && git push mirror main`)
 }
 
-func TestKnownIssuePullWithAConflictInAnotherFileDropsTheRevertOfACherryPickedCommit(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
-	alice.limitToReplica(s, "a")
-	alice.CommitFile(cheatsPath, "on\n")
-	alice.RunGit("push", "origin", "HEAD:refs/heads/review")
-	bob.CommitFile(notes, "by bob\n")
-	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
-	alice.Run("sh", "-c", revertHead)
-	alice.CommitFile(notes, "by alice\n")
-
-	alice.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
-	alice.WriteFile(notes, "resolved\n")
-	alice.RunGit("add", notes)
-	alice.runWronglyAccepted("commit", "--no-edit")
-	alice.runWronglyAccepted("push")
-
-	bob.RunGit("pull")
-	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
-	bob.expectFile(notes, "resolved\n")
-	bob.expectFile(cheatsPath, "on\n")
-}
-
 func TestKnownIssueSubmitPublishesASaveOverAPlaceholderThatWasMovedWithoutGit(t *testing.T) {
 	const box = "Props/Box.uasset"
 	s := newStudio(t)

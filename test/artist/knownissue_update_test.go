@@ -53,31 +53,6 @@ func TestKnownIssueRescueAfterStagingASideSavesOneOfTwoCollidingVersions(t *test
 	}
 }
 
-func TestKnownIssueUncommittedFileStaysInADirectoryThatTheBranchRenamed(t *testing.T) {
-	t.Parallel()
-	for name, updateCommand := range map[string]string{"merge": "git causal merge", "pull": "git pull"} {
-		t.Run(name, func(t *testing.T) {
-			s := newStudio(t)
-			alice := s.joinWithClone("alice", "a")
-			alice.submitFiles(map[string]string{"Docs/old.txt": "old\n", "Docs/second.txt": "second\n"})
-			bob := s.joinWithClone("bob", "a")
-			alice.RunGit("mv", "Docs", "Manual")
-			alice.runCausal("submit", "-m", "Move the documents")
-			bob.WriteFile("Docs/new.txt", "new\n")
-
-			output, err := bob.TryRun("sh", "-c", updateCommand+" && git causal submit -m Add Docs/new.txt")
-
-			testcluster.FailIfFixed(t, strings.Contains(output, "has moved"), output)
-			require.NoError(t, err, output)
-			s.expectPushed("main", "Docs/new.txt", "new\n")
-			bob.RunGit("mv", "Docs/new.txt", "Manual")
-			bob.runCausal("submit", "-m", "Move the file")
-			s.expectPushed("main", "Manual/new.txt", "new\n")
-			require.Empty(t, bob.RunGit("ls-tree", "origin/main", "Docs"))
-		})
-	}
-}
-
 func TestKnownIssueEditAfterAMixedResetOfItsCarryIsRefused(t *testing.T) {
 	s := newCarryStudio(t)
 	bob := s.joinWithClone("bob", "a")
@@ -119,22 +94,4 @@ func (a artist) submitRescuedEdit(refusal, path string) {
 	a.WriteFile(path, a.readRescued(path))
 	a.RunGit("add", path) // Otherwise submit takes the rescued version for the result of an interrupted switch.
 	a.runCausal("submit", "-m", "Edit "+path)
-}
-
-func TestKnownIssueSubmitLeavesANewFileInARenamedDirectoryThatHadOneFile(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.submitFiles(map[string]string{"Docs/old.txt": "old\n"})
-	bob := s.joinWithClone("bob", "a")
-	alice.RunGit("mv", "Docs", "Manual")
-	alice.runCausal("submit", "-m", "Move the documents")
-	bob.CommitFile("Docs/new.txt", "new\n")
-
-	output := bob.runWronglyAccepted("causal", "submit")
-
-	testcluster.FailIfFixed(t, strings.Contains(output, "has moved"), output)
-	s.expectPushed("main", "Docs/new.txt", "new\n")
-	bob.RunGit("mv", "Docs/new.txt", "Manual")
-	bob.runCausal("submit", "-m", "Move the file")
-	s.expectPushed("main", "Manual/new.txt", "new\n")
 }

@@ -186,7 +186,7 @@ func TestSyncWorksWhenOtherLocalChangesBlockAPull(t *testing.T) {
 	bob.expectChanges()
 	studio.expectPushed("main", notes, "alice\n"+seededNotes+"bob\n")
 	studio.expectPushed("main", harbor, "harbor v2")
-	if count := strings.Count(bob.RunGit("log", "--format=%s"), "Edit the harbor"); count != 1 {
+	if count := strings.Count(bob.RunGit("log", "--no-merges", "--format=%s"), "Edit the harbor"); count != 1 {
 		t.Fatalf("the edit landed %d times", count)
 	}
 }

@@ -29,7 +29,9 @@ func TestSubmitRefusesANewFileInAMovedDirectoryUntilAMerge(t *testing.T) {
 		refusal := last.RunExpectingFailure("has added "+addedPath+" to a directory that the other has moved", "git", "causal", "submit")
 
 		require.Contains(s.t, refusal, "git causal merge")
-		require.Contains(s.t, last.runCausal("merge"), "has added "+addedPath)
+		conflict := last.RunExpectingFailure(addedPath+" may belong at "+newDirectory+"/Drafts/new.txt", "git", "causal", "merge")
+		require.Equal(s.t, addedPath, last.RunGit("diff", "--name-only", "--diff-filter=U"))
+		last.runCure(conflict)
 		last.RunGit("mv", "Docs/Drafts", newDirectory)
 		last.runCausal("submit", "-m", "Move the drafts")
 		s.expectPushed("main", newDirectory+"/Drafts/new.txt", "new\n")
@@ -55,7 +57,7 @@ func TestSubmitAcceptsANewFileInADirectoryThatWasDeletedOrPartlyMoved(t *testing
 	}, "rm -r Docs", "mv Docs/first.txt first.txt")
 }
 
-func TestSyncNamesANewFileInAMovedDirectory(t *testing.T) {
+func TestSyncStopsAtANewFileInAMovedDirectory(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")
 	alice.CommitFile("Docs/old.txt", "old\n")
@@ -66,27 +68,34 @@ func TestSyncNamesANewFileInAMovedDirectory(t *testing.T) {
 	alice.edit(harbor, "harbor v1")
 	bob.CommitFile("Docs/new.txt", "new\n")
 
-	require.Contains(t, bob.runCausal("lock", "--sync", harbor), "has added Docs/new.txt to a directory that the other has moved")
+	cures := listCures(bob.RunExpectingFailure("has added Docs/new.txt to a directory that the other has moved", "git", "causal", "lock", "--sync", harbor))
+	bob.runCure(bob.RunExpectingFailure("may belong at docs/new.txt", "sh", "-c", cures[0]))
+	bob.runCausal("lock", "--sync", harbor)
 
 	bob.expectFile("Docs/new.txt", "new\n")
 }
 
-func TestSubmitAcceptsANewFileInADirectoryWhoseOnlyFileWasMoved(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice := s.joinWithClone("alice", "a")
-		alice.CommitFile("Docs/old.txt", "old\n")
-		alice.CommitFile("Docs/old.txt.meta", "settings\n")
-		alice.runCausal("submit")
-		bob := s.joinWithClone("bob", "a")
-		alice.RunGit("mv", "Docs/old.txt", "Docs/old.txt.meta", "Maps")
-		alice.runCausal("submit", "-m", "Move the document")
-		bob.CommitFile("Docs/new.txt", "new\n")
+func TestSubmitStopsAtANewAssetInARenamedDirectoryThatHadOneFile(t *testing.T) {
+	const added = "Docs/New.umap"
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile("Docs/old.txt", "old\n")
+	alice.runCausal("submit")
+	bob := s.joinWithClone("bob", "a")
+	alice.RunGit("mv", "Docs", "Manual")
+	alice.runCausal("submit", "-m", "Move the documents")
+	bob.CommitFile(added, "new v1")
 
-		bob.Run("sh", "-c", command)
+	bob.RunExpectingFailure(`one side moved directory "Docs"`, "sh", "-c", stockSubmit)
+	cures := listCures(bob.RunExpectingFailure("has added "+added+" to a directory that the other has moved", "git", "causal", "submit"))
+	bob.runCure(bob.RunExpectingFailure("may belong at Manual/New.umap", "sh", "-c", cures[0]))
 
-		s.expectPushed("main", "Docs/new.txt", "new\n")
-		s.expectPushed("main", "Maps/old.txt", "old\n")
-	}, "git causal submit", "git push origin HEAD:refs/for/main")
+	bob.expectFile(added, "new v1")
+	bob.runCausal("lock", added)
+	bob.RunGit("mv", added, "Manual")
+	bob.runCausal("submit", "-m", "Move the map")
+	s.expectPushed("main", "Manual/New.umap", "new v1")
+	require.Empty(t, bob.RunGit("ls-tree", "origin/main", "Docs"))
 }
 
 func TestUnrelatedEmptyFileIsNoEvidenceOfADirectoryMove(t *testing.T) {
@@ -105,4 +114,28 @@ func TestUnrelatedEmptyFileIsNoEvidenceOfADirectoryMove(t *testing.T) {
 
 		s.expectPushed("main", "Tools/new.py", "new\n")
 	}, "git causal submit", "git push origin HEAD:refs/for/main")
+}
+
+func TestUncommittedFileStaysInARenamedDirectoryAsInGit(t *testing.T) {
+	t.Parallel()
+	for name, updateCommand := range map[string]string{"merge": "git causal merge", "pull": "git pull"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.submitFiles(map[string]string{"Docs/old.txt": "old\n", "Docs/second.txt": "second\n"})
+			bob := s.joinWithClone("bob", "a")
+			alice.RunGit("mv", "Docs", "Manual")
+			alice.runCausal("submit", "-m", "Move the documents")
+			bob.WriteFile("Docs/new.txt", "new\n")
+
+			output, err := bob.TryRun("sh", "-c", updateCommand+" && git causal submit -m Add Docs/new.txt")
+
+			require.NoError(t, err, output)
+			s.expectPushed("main", "Docs/new.txt", "new\n")
+			bob.RunGit("mv", "Docs/new.txt", "Manual")
+			bob.runCausal("submit", "-m", "Move the file")
+			s.expectPushed("main", "Manual/new.txt", "new\n")
+			require.Empty(t, bob.RunGit("ls-tree", "origin/main", "Docs"))
+		})
+	}
 }

@@ -19,47 +19,14 @@ var cheatNotes = strings.Replace(seededNotes, "one", "cheat", 1)
 
 func TestMergeDoesNotRepeatALandedRevert(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := submitAsCopy(s)
+	alice, bob := submitBehindTheTip(s)
 	alice.Run("sh", "-c", revertHead+" && "+stockSubmit)
-	bob.Run("sh", "-c", "git pull && "+revertHead+" && git push")
+	bob.Run("sh", "-c", "git pull && "+revertHead+" -m 1 && git push")
 
 	alice.runCausal("merge")
 
 	alice.expectFile(notes, cheatNotes)
 	alice.expectFile(cheatsPath, "on\n")
-}
-
-func TestMergeConflictsIfARestoredFileWasIndependentlyRenamed(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "b")
-	alice.Run("sh", "-c", "git rm notes.txt && git commit -m Delete && "+revertHead)
-	bob.Run("sh", "-c", "git mv notes.txt renamed.txt && git commit -m Rename && git push")
-
-	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "git", "causal", "merge")
-	alice.Run("rm", notes)
-	alice.runCure(refusal)
-
-	bob.RunGit("pull")
-	require.NoFileExists(t, bob.GetPath(notes))
-	bob.expectFile("renamed.txt", seededNotes)
-}
-
-func TestMergeConflictsIfAPushedRevertMeetsACherryPick(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "b")
-	alice.RunGit("switch", "--create", "feature")
-	alice.CommitFile(notes, cheatNotes)
-	alice.Run("sh", "-c", revertHead+" && git push --set-upstream origin feature")
-	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/feature~ && git push")
-
-	cures := listCures(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
-	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
-
-	require.Contains(t, alice.ReadFile(notes), "HEAD\none\n=======\ncheat\n")
-	alice.WriteFile(notes, seededNotes)
-	alice.runCure(refusal)
-	alice.Run("sh", "-c", stockSubmit)
-	s.expectPushed("main", notes, seededNotes)
 }
 
 func TestMergeOfSeveralCommitsKeepsTheConflictOfAMergeDriver(t *testing.T) {
@@ -75,9 +42,9 @@ func TestMergeOfSeveralCommitsKeepsTheConflictOfAMergeDriver(t *testing.T) {
 	alice.RunExpectingFailure("these text files have conflicts: "+notes, "git", "causal", "merge")
 }
 
-func TestAdvisedRebaseKeepsACommitThatRepeatsALandedPatch(t *testing.T) {
+func TestAdvisedUpdateKeepsACommitThatRepeatsALandedPatch(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := submitAsCopy(s)
+	alice, bob := submitBehindTheTip(s)
 	alice.Run("sh", "-c", revertHead+" && "+stockSubmit+" && "+revertHead)
 	bob.RunGit("pull")
 	bob.CommitFile(notes, seededNotes+"bob\n")
@@ -89,93 +56,22 @@ func TestAdvisedRebaseKeepsACommitThatRepeatsALandedPatch(t *testing.T) {
 	s.expectPushed("main", notes, cheatNotes+"bob\n")
 }
 
-func TestAmendAdviceKeepsALaterCommitOfTheSubmit(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
-		alice.CommitFile("first.txt", "draft\n")
-		alice.CommitFile("second.txt", "second\n")
-		alice.Run("sh", "-c", stockSubmit+" && git switch --create first HEAD~")
-		alice.WriteFile("first.txt", "final\n")
-		alice.Run("sh", "-c", advanceCommitterDate+" && git commit --all --amend --no-edit && "+command)
-
-		alice.runCure(alice.RunExpectingFailure("git reset --soft", "sh", "-c", stockSubmit))
-		alice.Run("sh", "-c", stockSubmit)
-
-		bob.RunGit("pull")
-		bob.expectFile("first.txt", "final\n")
-		bob.expectFile("second.txt", "second\n")
-	}, "true", "git cherry-pick main")
-}
-
 func TestAmendOfAFastForwardedSubmitLandsByTheAdvice(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := s.join("alice", "a"), s.join("bob", "b")
-		alice.WriteFile(notes, cheatNotes)
-		alice.RunGit("add", notes)
-		alice.CommitFile(cheatsPath, "on\n")
-		alice.Run("sh", "-c", stockSubmit+" && "+advanceCommitterDate+" && git rm cheats.txt && git commit --amend --no-edit")
-
-		alice.runCure(alice.RunExpectingFailure("git reset --soft", "sh", "-c", command))
-		alice.Run("sh", "-c", command)
-
-		bob.RunGit("pull")
-		require.NoFileExists(s.t, bob.GetPath(cheatsPath))
-		bob.expectFile(notes, cheatNotes)
-	}, stockSubmit, causalSubmit)
-}
-
-func TestPullThatDropsTheRevertOfAPushedSubmitIsRefused(t *testing.T) {
-	const pushBackup = "git push origin HEAD:refs/heads/backup"
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, _ := submitAsCopy(s)
-		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && "+pushBackup+" && git pull --no-rebase")
-
-		alice.RunExpectingFailure("edit or delete the file", "sh", "-c", command)
-		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Again && "+command)
-	}, stockSubmit, pushBackup)
-}
-
-func TestPullThatDropsTheDeleteOfARenamedCopyIsRefused(t *testing.T) {
-	alice, bob := submitAsCopy(newStudio(t))
-	bob.Run("sh", "-c", "git mv cheats.txt debug.txt && git commit -m Rename && git push")
-	alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && git pull --no-rebase")
-
-	alice.RunExpectingFailure("debug.txt that was undone", "git", "push")
-	alice.Run("sh", "-c", "git rm debug.txt && git commit -m Again && git push")
-}
-
-func TestMergeCorrectsADroppedRevertInACutOffOffice(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	alice, _ := submitAsCopy(s)
-	alice.Run("sh", "-c", revertHead+" && git pull --no-rebase")
-	alice.limitToReplica(s, "a")
-	s.cluster.Partition("a")
-	s.cluster.WaitForQuorumLoss("a")
-
-	alice.runCure(alice.RunExpectingFailure("that was undone", "git", "push"))
-	alice.RunGit("push")
-
-	require.NoFileExists(t, alice.GetPath(cheatsPath))
-}
-
-func TestSubmitOfAChangeAndItsRevertConflictsWithAnIndependentEqualChange(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "b")
-	alice.CommitFile(notes, cheatNotes)
-	alice.Run("sh", "-c", revertHead)
-	bob.CommitFile(notes, cheatNotes+"bob\n")
-	bob.RunGit("push")
+	alice.WriteFile(notes, cheatNotes)
+	alice.RunGit("add", notes)
+	alice.CommitFile(cheatsPath, "on\n")
+	alice.Run("sh", "-c", stockSubmit+" && git rm cheats.txt && git commit --amend --no-edit")
 
-	cures := listCures(alice.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit"))
-	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
-	alice.RunGit("checkout", "--theirs", notes)
-	alice.runCure(refusal)
+	alice.submitAsFollowUp()
 
-	s.expectPushed("main", notes, cheatNotes+"bob\n")
+	bob.RunGit("pull")
+	require.NoFileExists(t, bob.GetPath(cheatsPath))
+	bob.expectFile(notes, cheatNotes)
 }
 
-func TestRebuiltSubmitKeepsACommitThatAnotherUserPickedAndReverted(t *testing.T) {
+func TestSubmitKeepsACommitThatAnotherUserPickedAndReverted(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "b")
 	alice.CommitFile(notes, cheatNotes)
@@ -212,10 +108,7 @@ func TestAdviceForAChangeAndItsRevertKeepsAnIndependentEqualChange(t *testing.T)
 	bob.CommitFile(notes, cheatNotes+"bob\n")
 	bob.RunGit("push")
 
-	cures := listCures(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
-	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
-	alice.RunGit("checkout", "--theirs", notes)
-	alice.runCure(refusal)
+	alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
 	alice.Run("sh", "-c", stockSubmit)
 
 	s.expectPushed("main", notes, cheatNotes+"bob\n")
@@ -243,8 +136,8 @@ func TestAdviceForAnAmendKeepsTheAmendOfAnotherUser(t *testing.T) {
 	}, stockSubmit, causalSubmit)
 }
 
-func TestUnrelatedFileWithTheContentOfADeletedCopyIsNoLostRevert(t *testing.T) {
-	alice, bob := submitAsCopy(newStudio(t))
+func TestUnrelatedFileWithTheContentOfADeletedOneStays(t *testing.T) {
+	alice, bob := submitBehindTheTip(newStudio(t))
 	bob.CommitFile("sound.txt", "on\n")
 	bob.RunGit("push")
 
@@ -264,8 +157,7 @@ func submitSquashWithoutAFile(author, other artist) {
 	author.Run("sh", "-c", stockSubmit+" && git reset --soft HEAD~ && git rm --force debug.txt")
 	author.Run("sh", "-c", advanceCommitterDate+" && git commit --amend --no-edit")
 
-	cures := listCures(author.RunExpectingFailure("differs from them in debug.txt.", "sh", "-c", stockSubmit))
-	author.Run("sh", "-c", cures[1]+" && "+stockSubmit)
+	author.submitAsFollowUp()
 
 	other.RunGit("pull")
 	require.NoFileExists(other.t, other.GetPath("debug.txt"))
@@ -273,8 +165,8 @@ func submitSquashWithoutAFile(author, other artist) {
 	other.expectFile("second.txt", "second\n")
 }
 
-func TestSquashOfRebasedCommitsRemovesAFileByTheAdvice(t *testing.T) {
-	submitSquashWithoutAFile(submitAsCopy(newStudio(t)))
+func TestSquashOfMergedCommitsRemovesAFileByTheAdvice(t *testing.T) {
+	submitSquashWithoutAFile(submitBehindTheTip(newStudio(t)))
 }
 
 func TestSquashOfFastForwardedCommitsRemovesAFileByTheAdvice(t *testing.T) {
@@ -312,23 +204,24 @@ func (s *studio) healAndWaitForReplay(reader artist, path, expectedLine string) 
 	s.cluster.WaitForReplicas("a", "b", "c")
 }
 
-func TestSquashOfProvisionallyRebasedCommitsRemovesAFileByTheAdvice(t *testing.T) {
+func TestSquashOfProvisionallyMergedCommitsRemovesAFileByTheAdvice(t *testing.T) {
 	_, alice, bob := startCutOffOffice(t)
 	submitSquashWithoutAFile(bob, alice)
 }
 
-func TestAmendOfAProvisionallyRebasedSubmitLandsByTheAdvice(t *testing.T) {
+func TestAmendOfAProvisionallyMergedSubmitLandsByTheAdvice(t *testing.T) {
 	t.Parallel()
 	for name, isReplayed := range map[string]bool{"before the replay": false, "after the replay": true} {
 		t.Run(name, func(t *testing.T) {
 			s, alice, bob := startCutOffOffice(t)
+			bob.runCausal("setup")
+			bob.limitToReplica(s, "c")
 			bob.amendProvisionalSubmit()
 			if isReplayed {
 				s.healAndWaitForReplay(bob, cheatsPath, "on")
 			}
 
-			bob.runCure(bob.RunExpectingFailure("already has the commit that you amended", "sh", "-c", stockSubmit))
-			bob.Run("sh", "-c", stockSubmit)
+			bob.submitAsFollowUp()
 
 			s.healAndWaitForReplay(bob, notes, "amended")
 			alice.RunGit("pull")

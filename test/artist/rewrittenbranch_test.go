@@ -1,6 +1,8 @@
 package artist_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -167,23 +169,29 @@ func TestRewriteRefusalOffersNoForcedPushOfATrunk(t *testing.T) {
 
 	cures := alice.expectRewriteRefusal()
 
-	require.Len(t, cures, 1)
+	require.NotContains(t, strings.Join(cures, "\n"), "git push")
 	alice.Run("sh", "-c", cures[0])
 	s.expectPushed("main", notes, "new\n")
 }
 
-func TestSubmitAcceptsNewWorkAfterAResetOfTheTrunk(t *testing.T) {
-	alice := newStudio(t).joinWithClone("alice", "a")
+func TestSubmitAfterAResetOfTheTrunkAsksOnlyIfThatDroppedAnOwnSubmit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
 	alice.edit(harbor, "harbor v1")
-	alice.RunGit("reset", "--hard", "HEAD~")
-	alice.CommitFile(notes, "new\n")
+	bob := s.joinWithClone("bob", "a")
+	for index, user := range []artist{alice, bob} {
+		user.RunGit("reset", "--hard", "HEAD~")
+		user.CommitFile(fmt.Sprint(index, ".txt"), "new\n")
+	}
 
-	require.Contains(t, alice.runCausal("submit"), "keeps the pushed commits that your reset dropped")
+	alice.Run("sh", "-c", alice.expectRewriteRefusal()[0])
+	require.Contains(t, bob.runCausal("submit"), "keeps the pushed commits that your reset dropped")
 
 	alice.expectFile(harbor, "harbor v1")
+	bob.expectFile(harbor, "harbor v1")
 }
 
-func TestSubmitAcceptsNewWorkAfterAResetToTheSquashedBranch(t *testing.T) {
+func TestSubmitAsksAfterAResetToTheSquashedBranch(t *testing.T) {
 	s := newStudio(t)
 	alice := submitJunkAndEdit(s)
 	bob := s.join("bob", "a")
@@ -191,8 +199,10 @@ func TestSubmitAcceptsNewWorkAfterAResetToTheSquashedBranch(t *testing.T) {
 	bob.runCausal("submit")
 	alice.RunGit("fetch")
 	alice.RunGit("reset", "--hard", "origin/main")
+	alice.runCausal("lock", crate)
+	alice.CommitFile(crate, "crate v1")
 
-	alice.edit(crate, "crate v1")
+	alice.Run("sh", "-c", alice.expectRewriteRefusal()[0])
 
 	s.expectPushed("props", crate, "crate v1")
 }
@@ -290,6 +300,7 @@ func TestSubmitAcceptsWorkAfterTheOriginalsOfAPushedRebaseWereMergedAgain(t *tes
 	s := newStudio(t)
 	alice := submitJunkAndEdit(s)
 	bob := artist{s.Clone("bob", "a", "--branch", "props"), t}
+	alice.runCausal("setup")
 	alice.RunGit("rebase", "origin/main")
 	alice.RunGit("push", "--force-with-lease", "origin", "props")
 	bob.RunGit("pull", "--no-rebase", "--no-edit")

@@ -21,34 +21,6 @@ func landAsSquash(s *studio) (alice, bob artist) {
 	return alice, bob
 }
 
-func TestMergeConflictsIfOneSideHasRevertedASquashedChange(t *testing.T) {
-	runForEachCommand(t, func(s *studio, branches string) {
-		alice, bob := landAsSquash(s)
-		revertedBranch, sourceBranch, _ := strings.Cut(branches, " ")
-		reverter := map[string]artist{"props": alice, "main": bob}[revertedBranch]
-		merger := map[string]artist{"props": bob, "main": alice}[sourceBranch]
-		reverter.RunGit("revert", "--no-edit", "origin/props")
-		reverter.CommitFile("later.txt", "later\n")
-		reverter.RunGit("push")
-
-		refusal := merger.RunExpectingFailure("these text files have conflicts", "git", "causal", "merge", sourceBranch)
-
-		require.Equal(s.t, cheatsPath+"\n"+notes, merger.RunGit("diff", "--name-only", "--diff-filter=U"))
-		expectedConflict := "HEAD\none\n=======\ncheat\n"
-		if revertedBranch == sourceBranch {
-			expectedConflict = "HEAD\ncheat\n=======\none\n"
-		}
-		require.Contains(s.t, merger.ReadFile(notes), expectedConflict)
-		merger.WriteFile(notes, seededNotes+"bob\n")
-		merger.Run("rm", cheatsPath)
-		merger.runCure(refusal)
-		targetBranch := merger.RunGit("branch", "--show-current")
-		s.expectPushed(targetBranch, notes, seededNotes+"bob\n")
-		s.expectPushed(targetBranch, "later.txt", "later\n")
-		require.Empty(s.t, merger.RunGit("ls-tree", "origin/"+targetBranch, cheatsPath))
-	}, "props props", "props main", "main props", "main main")
-}
-
 func TestMergeAfterASquashAndFurtherEditsHasNoConflict(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := landAsSquash(s)
@@ -61,7 +33,7 @@ func TestMergeAfterASquashAndFurtherEditsHasNoConflict(t *testing.T) {
 	s.expectPushed("main", notes, editedNotes+"bob\n")
 }
 
-func TestPullWithTwoMergeBasesThatDropsARevertIsRefused(t *testing.T) {
+func TestPullWithSeveralMergeBasesKeepsTheRevertOfASubmit(t *testing.T) {
 	runForEachCommand(t, func(s *studio, sidePath string) {
 		carol := s.join("carol", "a")
 		carol.CommitFile("other.txt", seededNotes)
@@ -80,43 +52,10 @@ func TestPullWithTwoMergeBasesThatDropsARevertIsRefused(t *testing.T) {
 		expectedNotes := alice.ReadFile(notes)
 		bob.Run("sh", "-c", "git pull && "+mergeSides+" && git push")
 		alice.RunGit("pull", "--no-rebase")
-		require.Len(s.t, strings.Fields(alice.RunGit("merge-base", "--all", "HEAD^1", "HEAD^2")), 2)
+		require.Len(s.t, strings.Fields(alice.RunGit("merge-base", "--all", "HEAD^1", "HEAD^2")), 3)
 
-		alice.runCure(alice.RunExpectingFailure("that was undone", "git", "push"))
 		alice.RunGit("push")
 
 		s.expectPushed("main", notes, expectedNotes)
 	}, "other.txt", notes)
-}
-
-func TestPullStopsBeforeItDropsTheRevertOfACherryPickedCommit(t *testing.T) {
-	runForEachCommand(t, func(s *studio, choice string) {
-		alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
-		alice.CommitFile(cheatsPath, "on\n")
-		alice.RunGit("push", "origin", "HEAD:refs/heads/review")
-		bob.CommitFile("bob.txt", "bob\n")
-		bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
-		alice.Run("sh", "-c", revertHead)
-
-		cures := listCures(alice.RunExpectingFailure("brings it back", "git", "pull", "--no-rebase"))
-		alice.Run("sh", "-c", map[string]string{"merge again": cures[0], "finish": cures[1]}[choice]+" && git push")
-
-		bob.RunGit("pull")
-		require.Equal(s.t, choice == "finish", bob.isTracked(cheatsPath))
-	}, "merge again", "finish")
-}
-
-func TestStockMergeStopsBeforeItDropsTheRevertOfASquashedChange(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := landAsSquash(s)
-	alice.Run("sh", "-c", revertHead+" && git push")
-
-	cures := listCures(bob.RunExpectingFailure("brings it back", "git", "pull", "--no-rebase", "origin", "props"))
-	refusal := bob.RunExpectingFailure("these text files have conflicts", "sh", "-c", cures[0])
-	bob.WriteFile(notes, seededNotes+"bob\n")
-	bob.Run("rm", cheatsPath)
-	bob.runCure(refusal)
-
-	s.expectPushed("main", notes, seededNotes+"bob\n")
-	require.False(t, bob.isTracked(cheatsPath))
 }

@@ -46,8 +46,6 @@ type submitWalk struct {
 	previousLines []fileContents
 	// undoableLines and revertibleLines are the versions to which alice and bob can return a file.
 	undoableLines, revertibleLines fileContents
-	// hasUnlandedPick and hasBackup exclude a stock pull, which alone decides a merge of two published commits.
-	hasUnlandedPick, hasBackup bool
 }
 
 func startSubmitWalk(s *studio, seed uint64, aliceReplica string) *submitWalk {
@@ -144,7 +142,6 @@ func (w *submitWalk) pickAndUndo() {
 	clear(w.undoableLines)
 	w.recordChange(change)
 	w.undoAsAlice()
-	w.hasUnlandedPick = true
 }
 
 func (w *submitWalk) mergeTopic() {
@@ -159,7 +156,6 @@ func (w *submitWalk) mergeTopic() {
 
 func (w *submitWalk) pushBackup() {
 	w.alice.RunGit("push", "--no-verify", "origin", "HEAD:refs/heads/"+w.branch+"-"+w.logStep("backup"))
-	w.hasBackup = true
 }
 
 func (w *submitWalk) editAsBob() {
@@ -183,15 +179,10 @@ func (w *submitWalk) getUnlandedBase() fileContents {
 	return base
 }
 
-// hasOverlap reports whether the branch has changed a file of alice's unlanded changes. With
-// allowsOwnVersions, it ignores a file that has the version that her first change of it makes.
-func (w *submitWalk) hasOverlap(allowsOwnVersions bool) bool {
+// hasOverlap reports whether the branch has changed a file of alice's unlanded changes.
+func (w *submitWalk) hasOverlap() bool {
 	for path, line := range w.getUnlandedBase() {
-		index := slices.IndexFunc(w.changes[w.landedCount:], func(change fileContents) bool {
-			_, isChanged := change[path]
-			return isChanged
-		})
-		if actual := w.branchFiles[path]; actual != line && (!allowsOwnVersions || actual != w.changes[w.landedCount+index][path]) {
+		if w.branchFiles[path] != line {
 			return true
 		}
 	}
@@ -214,16 +205,26 @@ func (w *submitWalk) readBranch() fileContents {
 }
 
 // computeSubmitResult gives each file of alice's unlanded changes her final version. If she
-// only changed and restored it, and the branch has none of her versions, the branch's stays.
+// only changed and restored it, the branch's stays, as in Git.
 func (w *submitWalk) computeSubmitResult() fileContents {
 	unlanded, kept := w.changes[w.landedCount:], fileContents{}
 	result := w.branchFiles.applyChanges(unlanded...)
 	for path, line := range w.getUnlandedBase() {
-		if result[path] == line && !w.hasOwnVersion(path) {
+		if result[path] == line {
 			kept[path] = w.branchFiles[path]
 		}
 	}
 	return result.applyChanges(kept)
+}
+
+// hasConflict reports whether the branch and alice's unlanded changes give a file two new versions.
+func (w *submitWalk) hasConflict() bool {
+	for path, line := range w.getUnlandedBase() {
+		if theirs, ours := w.branchFiles[path], w.localFiles[path]; theirs != line && ours != line && theirs != ours {
+			return true
+		}
+	}
+	return false
 }
 
 // submitToMajority runs a git command as alice, and checks the branch against its exit status.
@@ -231,10 +232,10 @@ func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAck
 	output, err := w.alice.TryRun("git", arguments...)
 	w.logStep(arguments, output)
 	if err == nil {
-		require.False(w.alice.t, w.undoesIndependentChange(), "%s: a submit that undoes bob's change was accepted: %s", w.branch, w.steps)
+		require.False(w.alice.t, w.hasConflict(), "%s: a submit that overwrites bob's change was accepted: %s", w.branch, w.steps)
 		w.branchFiles = w.computeSubmitResult()
 		w.revertibleLines = w.getUnlandedBase()
-		w.landedCount, w.hasUnlandedPick = len(w.changes), false
+		w.landedCount = len(w.changes)
 	}
 	require.Equal(w.alice.t, w.branchFiles, w.readBranch(), "%s: %s", w.branch, w.steps)
 	return output, err == nil
@@ -242,7 +243,7 @@ func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAck
 
 // submitUntilLanded submits with stock Git or git causal, which must refuse only a true conflict.
 func (w *submitWalk) submitUntilLanded() {
-	if w.random.IntN(4) == 0 && !w.hasUnlandedPick && !w.hasBackup && !w.hasOverlap(false) {
+	if w.random.IntN(4) == 0 && !w.hasOverlap() {
 		w.logStep("pull")
 		if _, err := w.alice.TryRun("git", "pull", "--no-rebase"); err != nil {
 			w.alice.RunGit("merge", "--abort")
@@ -256,49 +257,22 @@ func (w *submitWalk) submitUntilLanded() {
 		}
 	}
 	w.mergeBranchSometimes()
-	output, isAcknowledged := w.submitToMajority("causal", "submit")
-	if strings.Contains(output, "that was undone") {
-		w.alice.runCure(output)
-		output, isAcknowledged = w.submitToMajority("causal", "submit")
-	}
-	if w.undoesIndependentChange() {
-		require.Contains(w.alice.t, output, "conflict with newer ones", "%s: %s", w.branch, w.steps)
-	}
-	require.True(w.alice.t, isAcknowledged || w.hasOverlap(true) || w.undoesIndependentChange(),
-		"%s: a submit without a conflict was refused: %s", w.branch, w.steps)
+	_, isAcknowledged := w.submitToMajority("causal", "submit")
+	require.True(w.alice.t, isAcknowledged || w.hasConflict(), "%s: a submit without a conflict was refused: %s", w.branch, w.steps)
 	w.resetAlice()
 }
 
 // mergeBranchSometimes runs "git causal merge" after an even number of steps, unless a conflict is possible.
 func (w *submitWalk) mergeBranchSometimes() {
-	if len(w.steps)%2 == 0 && !w.hasOverlap(false) {
+	if len(w.steps)%2 == 0 && !w.hasOverlap() {
 		w.logStep("causal merge", w.alice.runCausal("merge"))
 	}
-}
-
-// undoesIndependentChange reports whether bob has given a file an intermediate version of alice's unlanded changes, which must conflict.
-func (w *submitWalk) undoesIndependentChange() bool {
-	for path, line := range w.getUnlandedBase() {
-		isPicked := strings.HasPrefix(path, "walk/step-") && line == ""
-		if actual := w.branchFiles[path]; !isPicked && actual != line && actual != w.localFiles[path] && w.hasOwnVersion(path) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasOwnVersion reports whether one of alice's unlanded changes makes the branch's version of path.
-func (w *submitWalk) hasOwnVersion(path string) bool {
-	return slices.ContainsFunc(w.changes[w.landedCount:], func(change fileContents) bool {
-		version, isChanged := change[path]
-		return isChanged && version == w.branchFiles[path]
-	})
 }
 
 func (w *submitWalk) resetAlice() {
 	w.alice.RunGit("fetch")
 	w.alice.RunGit("reset", "--hard", "origin/"+w.branch)
-	w.localFiles, w.landedCount, w.hasUnlandedPick, w.hasBackup = w.branchFiles, len(w.changes), false, false
+	w.localFiles, w.landedCount = w.branchFiles, len(w.changes)
 	clear(w.undoableLines)
 }
 
@@ -344,7 +318,7 @@ func TestRandomReplaysLeaveTheContentThatUsersSentOrDiverge(t *testing.T) {
 	for seed := range *submitWalkCount {
 		w := startSubmitWalk(s, seed, "c")
 		if walks = append(walks, w); seed%3 == 0 {
-			w.editAsBob() // The cut-off replica then rebuilds alice's submits.
+			w.editAsBob() // The cut-off replica then merges alice's submits.
 		}
 	}
 	walks[0].alice.RunGit("fetch")
@@ -376,6 +350,6 @@ func TestRandomReplaysLeaveTheContentThatUsersSentOrDiverge(t *testing.T) {
 			continue
 		}
 		require.Contains(t, results[:len(results)-1], w.readBranch(), "%s: %s", w.branch, w.steps)
-		require.True(t, w.hasOverlap(false) || slices.Contains(w.steps, "merge\n"), "%s diverged without a cause: %s", w.branch, w.steps)
+		require.True(t, w.hasOverlap() || slices.Contains(w.steps, "merge\n"), "%s diverged without a cause: %s", w.branch, w.steps)
 	}
 }

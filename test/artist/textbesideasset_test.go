@@ -41,7 +41,7 @@ func TestEditOfATextFileConflictsWithItsRenameToALockablePath(t *testing.T) {
 	}
 }
 
-func TestEditOfARebasedSubmitConflictsWithItsRenameToALockablePath(t *testing.T) {
+func TestEditOfAMergedSubmitConflictsWithItsRenameToALockablePath(t *testing.T) {
 	const draft = "draft.txt"
 	content := strings.Repeat("a line of the draft\n", 20)
 	s, alice, bob := joinWithLockableText(t)
@@ -56,7 +56,7 @@ func TestEditOfARebasedSubmitConflictsWithItsRenameToALockablePath(t *testing.T)
 	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge"), "text files have conflicts: "+draft)
 
 	bob.RunGit("commit", "--no-edit", "--include", draft)
-	bob.runCure(bob.expectRefusal(exitRefused, "submit"))
+	bob.runCausal("submit")
 	s.expectPushed("main", draft, content+"edited\n")
 	s.expectPushed("main", lockableLevel, content)
 }
@@ -150,19 +150,6 @@ func TestMergeAfterASquashAcceptsTheTrunksLaterChanges(t *testing.T) {
 				bob.WriteFile("Maps/New.umap", "new v1")
 			},
 			func(alice artist) { alice.expectAbsent(notes); alice.expectFile("moved.txt", editedNotes) },
-		},
-		"a revert of the executable bit": {
-			func(alice artist) {
-				alice.runCausal("lock", harbor)
-				alice.WriteFile(harbor, "harbor v1")
-				alice.Run("chmod", "+x", harbor)
-			},
-			func(bob artist) {
-				bob.runCausal("lock", harbor)
-				bob.WriteFile(harbor, "harbor v2")
-				bob.Run("chmod", "-x", harbor)
-			},
-			func(alice artist) { require.Contains(alice.t, alice.RunGit("ls-tree", "HEAD", harbor), "100644") },
 		},
 		"a binary at the path of a deleted text file": {
 			func(alice artist) { alice.RunGit("rm", "--quiet", notes) },

@@ -6,16 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCherryPickConflictsOnlyIfTheLaterVersionLacksThePickedEdit(t *testing.T) {
+func TestCherryPickOfAnAssetConflictsWithEveryLaterVersion(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		laterContents []string
-		isConflict    bool
-	}{
-		"later edit":             {[]string{"harbor v3"}, false},
-		"earlier version":        {[]string{"harbor v0"}, true},
-		"edit of that version":   {[]string{"harbor v0", "harbor v3"}, true},
-		"later edit is restored": {[]string{"harbor v3", "harbor v0", "harbor v3"}, false},
+	for name, laterContents := range map[string][]string{
+		"later edit":             {"harbor v3"},
+		"earlier version":        {"harbor v0"},
+		"edit of that version":   {"harbor v0", "harbor v3"},
+		"later edit is restored": {"harbor v3", "harbor v0", "harbor v3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			alice := newStudio(t).joinWithClone("alice", "a")
@@ -27,15 +24,15 @@ func TestCherryPickConflictsOnlyIfTheLaterVersionLacksThePickedEdit(t *testing.T
 			picked := alice.GetRevision("HEAD")
 			alice.RunGit("restore", "--source", "HEAD~", notes)
 			alice.runCausal("submit", "-m", "Revert the notes")
-			for _, content := range test.laterContents {
+			for _, content := range laterContents {
 				alice.edit(harbor, content)
 			}
 
 			output, err := alice.TryRun("git", "cherry-pick", picked)
 
-			require.Equal(t, test.isConflict, err != nil, output)
-			require.Equal(t, test.isConflict, alice.RunGit("ls-files", "--unmerged", harbor) != "")
-			alice.expectFile(harbor, test.laterContents[len(test.laterContents)-1])
+			require.Error(t, err, output)
+			require.NotEmpty(t, alice.RunGit("ls-files", "--unmerged", harbor))
+			alice.expectFile(harbor, laterContents[len(laterContents)-1])
 		})
 	}
 }

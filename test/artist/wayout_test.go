@@ -251,7 +251,7 @@ func TestSubmitDoesNotLandHalfOfAMoveWhoseOtherHalfTheBranchHas(t *testing.T) {
 	bob.runCausal("submit")
 
 	bob.expectAbsent(port)
-	require.Equal(t, alice.GetRevision("HEAD"), s.getTip("main"))
+	require.Equal(t, alice.GetRevision("HEAD^{tree}"), bob.GetRevision(s.getTip("main")+"^{tree}"))
 }
 
 func TestAMoveThatGitMakesInAMergeIsUndoneWhole(t *testing.T) {

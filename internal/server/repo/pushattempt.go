@@ -2,6 +2,7 @@ package repo
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -182,6 +183,18 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	plan, err := batchLFSNeeds(objects.session, func() (*chain.Plan, error) { return rules.EvaluatePush(push) })
 	if err == nil && objects.txn != nil {
 		return plan, objects.checkPushedSpellings(plan)
+	}
+	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal && !p.submitMerge.IsZero() {
+		// The pusher never gets a refused merge, so advice names the submitted commit.
+		parents, err := objects.git.GetParents(p.submitMerge)
+		if err != nil {
+			return plan, err
+		}
+		for index, violation := range refusal.Violations {
+			if violation.Commit == p.submitMerge {
+				refusal.Violations[index].Commit = parents[1]
+			}
+		}
 	}
 	return plan, objects.explainViolations(err)
 }

@@ -49,6 +49,7 @@ func (s *Session) mergeSubmit(ctx context.Context, branch api.Branch, isStale bo
 	if err != nil {
 		return oid.Zero, err
 	}
+	merge.IsSubmit = true
 	resolution, err := s.newResolver(ctx, branch.Scope)(merge)
 	if err == nil {
 		err = s.checkRelocations(ctx, commit, tip)

@@ -81,6 +81,7 @@ func recordStockPush(ctx context.Context, remoteName string, report remote.PushR
 	if workingCopy.Remote != remoteName {
 		return
 	}
+	recordStockSubmits(ctx, workingCopy, report)
 	if report.IsProvisional() {
 		return
 	}

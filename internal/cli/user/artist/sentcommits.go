@@ -3,8 +3,11 @@ package artist
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -17,7 +20,7 @@ func (s *Session) landRecordedCommit(ctx context.Context, branch api.Branch, req
 	}
 	revision, err := s.landCommit(ctx, branch, request, options)
 	if err == nil {
-		_ = s.store.DeleteEarlierSentCommits(branch.Name, request.Commit) // After a failure, the next submit also checks those.
+		_ = s.store.SetLandedCommit(branch.Name, request.Commit) // After a failure, the next submit also checks those.
 	}
 	return revision, err
 }
@@ -57,4 +60,22 @@ func (s *Session) isInLocalBranch(ctx context.Context, sent, submitted oid.ID) (
 		return isAncestor, err
 	}
 	return s.workingCopy.IsAncestor(ctx, sent, s.workingCopy.Head)
+}
+
+// recordStockSubmits makes each commit of report the last one that its local branch has landed, if it is the
+// tip of the local branch with the name of the server's. After a failure, the earlier record stays.
+func recordStockSubmits(ctx context.Context, workingCopy *workcopy.Copy, report remote.PushReport) {
+	store := lockview.NewStore(workingCopy.CommonDirectory)
+	for _, accepted := range report.Accepted {
+		branch, isBranch := strings.CutPrefix(accepted.Ref, api.BranchRefPrefix)
+		if !isBranch {
+			branch, isBranch = strings.CutPrefix(accepted.Ref, api.SubmitRefPrefix)
+		}
+		if !isBranch || accepted.Source == "" {
+			continue
+		}
+		if tip, _ := workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch); tip.String() == accepted.Source {
+			_ = store.SetLandedCommit(branch, tip)
+		}
+	}
 }

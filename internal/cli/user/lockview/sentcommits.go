@@ -33,9 +33,14 @@ func (s *Store) AddSentCommit(branch string, commit oid.ID) error {
 	})
 }
 
-// DeleteEarlierSentCommits removes the commits that branch sent before landed.
-func (s *Store) DeleteEarlierSentCommits(branch string, landed oid.ID) error {
-	return s.updateSentCommits(branch, func(commits []oid.ID) []oid.ID { return commits[max(0, slices.Index(commits, landed)):] })
+// SetLandedCommit records landed as the last commit of branch that has landed, in place of those sent before it.
+func (s *Store) SetLandedCommit(branch string, landed oid.ID) error {
+	return s.updateSentCommits(branch, func(commits []oid.ID) []oid.ID {
+		if index := slices.Index(commits, landed); index >= 0 {
+			return commits[index:]
+		}
+		return []oid.ID{landed}
+	})
 }
 
 func (s *Store) readSentCommits() (sentCommits, error) {

@@ -1,12 +1,16 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -17,54 +21,120 @@ type Relocation struct {
 	Destination string
 }
 
+// probeName is the file by which ListRelocations asks Git about a directory.
+const probeName = "git-causal-rename-probe"
+
 // ListRelocations returns the conflicts of merge.directoryRenames=conflict, Git's default, in a merge of ours and theirs.
 func (c *Copy) ListRelocations(ctx context.Context, ours, theirs oid.ID) (relocations []Relocation, _ error) {
 	base, err := c.FindMergeBase(ctx, ours, theirs)
 	if err != nil || base.IsZero() || base == ours || base == theirs {
 		return nil, err
 	}
-	output, err := readMergeTree(ctx, c.withLineDriver().WithSetting("merge.directoryRenames", "conflict"), "--messages", ours, theirs)
-	if err != nil {
-		return nil, err
-	}
-	relocations, directories := parseDirectoryConflicts(output)
-	if len(directories) == 0 {
-		return relocations, nil
-	}
-	for _, side := range []oid.ID{ours, theirs} {
-		differences, err := c.Diff(ctx, base, side)
+	for _, sides := range [][2]oid.ID{{ours, theirs}, {theirs, ours}} {
+		pathsByDirectory, err := c.groupAddedPaths(ctx, base, sides[0], sides[1])
 		if err != nil {
 			return nil, err
 		}
-		for _, difference := range differences {
-			isInside := func(directory string) bool { return strings.HasPrefix(difference.New.Path, directory+"/") }
-			if difference.Old.IsAbsent() && slices.ContainsFunc(directories, isInside) {
-				relocations = append(relocations, Relocation{Path: difference.New.Path})
+		directories := slices.Sorted(maps.Keys(pathsByDirectory))
+		destinations, err := c.findRenamedDirectories(ctx, sides[0], sides[1], directories)
+		if err != nil {
+			return nil, err
+		}
+		for _, directory := range directories {
+			for _, added := range pathsByDirectory[directory] {
+				switch destination, isRenamed := destinations[directory]; {
+				case destination != "":
+					relocations = append(relocations, Relocation{added, path.Join(destination, added[len(directory):])})
+				case isRenamed:
+					relocations = append(relocations, Relocation{Path: added})
+				}
 			}
 		}
 	}
 	return relocations, nil
 }
 
-// parseDirectoryConflicts decodes the messages of "git merge-tree -z". Each has a count, that many paths, a
-// type that does not depend on the locale, and a text. splitDirectories were renamed to several destinations.
-func parseDirectoryConflicts(output string) (relocations []Relocation, splitDirectories []string) {
+// groupAddedPaths returns the files that adder has added since base, by their nearest directory that base has, if remover lacks that.
+func (c *Copy) groupAddedPaths(ctx context.Context, base, adder, remover oid.ID) (map[string][]string, error) {
+	differences, err := c.Diff(ctx, base, adder)
+	if err != nil {
+		return nil, err
+	}
+	pathsByDirectory := map[string][]string{}
+	for _, difference := range differences {
+		for directory := getParent(difference.New.Path); difference.Old.IsAbsent() && directory != ""; directory = getParent(directory) {
+			isInBase, baseError := c.hasDirectory(base, directory)
+			isKept, removerError := c.hasDirectory(remover, directory)
+			if err := cmp.Or(baseError, removerError); err != nil {
+				return nil, err
+			}
+			if isInBase && !isKept {
+				pathsByDirectory[directory] = append(pathsByDirectory[directory], difference.New.Path)
+			}
+			if isInBase || isKept {
+				break
+			}
+		}
+	}
+	return pathsByDirectory, nil
+}
+
+// hasDirectory reports whether commit has directory in exactly that spelling.
+func (c *Copy) hasDirectory(commit oid.ID, directory string) (bool, error) {
+	root, err := c.GetTreeID(commit)
+	if err != nil {
+		return false, err
+	}
+	entries, err := c.findEntries(root, directory)
+	return slices.ContainsFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree && entry.Path == directory }), err
+}
+
+// findRenamedDirectories maps those of directories that Git finds renamed by remover to their new paths, or to "" if there
+// are several. Git examines only a directory that directly gains a file, and so misses a new subdirectory. Each therefore gets a probe.
+func (c *Copy) findRenamedDirectories(ctx context.Context, adder, remover oid.ID, directories []string) (map[string]string, error) {
+	if len(directories) == 0 {
+		return nil, nil
+	}
+	commit, readError := c.ReadCommit(adder)
+	blobs, writeError := c.writeObjects(ctx, object.TypeBlob, []byte(probeName))
+	if err := cmp.Or(readError, writeError); err != nil {
+		return nil, err
+	}
+	probes := make([]File, len(directories))
+	for index, directory := range directories {
+		probes[index] = File{Path: path.Join(directory, probeName), Mode: object.ModeFile, ID: blobs[0]}
+	}
+	tree, err := c.ReplaceFiles(ctx, commit.Tree, probes)
+	if err == nil {
+		adder, err = c.copyUnsigned(ctx, commit, tree, adder)
+	}
+	if err != nil {
+		return nil, err
+	}
+	output, err := readMergeTree(ctx, c.withLineDriver().WithSetting("merge.directoryRenames", "conflict"), "--messages", adder, remover)
+	return parseDirectoryConflicts(output), err
+}
+
+// parseDirectoryConflicts returns the result of findRenamedDirectories for the output of "git merge-tree -z".
+// Each message has a count, that many paths, a type that does not depend on the locale, and a text.
+func parseDirectoryConflicts(output string) map[string]string {
+	destinations := map[string]string{}
 	_, messages, _ := strings.Cut(output, "\x00\x00")
 	for fields := gitcli.SplitFields(messages); len(fields) > 0; {
 		pathCount, err := strconv.Atoi(fields[0])
 		if err != nil || pathCount < 1 || len(fields) < pathCount+3 {
 			break // Git can append advice about submodules.
 		}
-		paths := fields[1 : pathCount+1]
-		switch strings.TrimSpace(strings.TrimPrefix(fields[pathCount+1], "CONFLICT")) {
-		case "(directory rename suggested)", "(file in way of directory rename)", "(directory rename collision)":
-			for _, source := range paths[1:] {
-				relocations = append(relocations, Relocation{Path: source, Destination: paths[0]})
+		paths, conflictType := fields[1:pathCount+1], fields[pathCount+1]
+		if strings.Contains(conflictType, "directory rename unclear split") {
+			destinations[paths[0]] = ""
+		}
+		for _, source := range paths[1:] {
+			if strings.Contains(conflictType, "directory rename") && path.Base(source) == probeName {
+				destinations[path.Dir(source)] = path.Dir(paths[0])
 			}
-		case "(directory rename unclear split)":
-			splitDirectories = append(splitDirectories, paths[0])
 		}
 		fields = fields[pathCount+3:]
 	}
-	return relocations, splitDirectories
+	return destinations
 }

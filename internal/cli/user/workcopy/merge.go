@@ -42,6 +42,8 @@ type Merge struct {
 
 	// IsCherryPick reports that Base is the parent of Theirs, and that the result has only the parent Ours.
 	IsCherryPick bool
+	// IsSubmit reports that Ours is a submitted commit, and Theirs the tip of its branch.
+	IsSubmit bool
 	// IsCommitted reports that Tree is the user's result. Resolved are the paths that the user resolved or changed.
 	IsCommitted bool
 	Resolved    []string

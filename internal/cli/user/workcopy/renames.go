@@ -139,11 +139,15 @@ func (c *Copy) hasReceivedEdit(merge Merge, path string) (bool, error) {
 	return !result.IsAbsent() && (!slices.Contains(versions[1:], result) || slices.Contains(merge.Conflicts, path)), err
 }
 
-// ListLostDeletes returns the mergeable files that a cherry-pick deletes, and that merge.Ours has renamed to an
+// ListLostDeletes returns the mergeable files that a cherry-pick or a submit deletes, and that the other side has renamed to an
 // unmergeable path among replacements. Git reports that conflict only at the new path, which the plan keeps.
 func (c *Copy) ListLostDeletes(ctx context.Context, merge Merge, replacements []File) ([]string, error) {
-	if !merge.IsCherryPick || len(merge.stages) == 0 {
+	if (!merge.IsCherryPick && !merge.IsSubmit) || len(merge.stages) == 0 {
 		return nil, nil
+	}
+	deletingSide := merge.Theirs
+	if merge.IsSubmit {
+		deletingSide = merge.Ours
 	}
 	isReplaced := MatchFiles(listFilePaths(slices.DeleteFunc(slices.Clone(replacements), File.IsAbsent)))
 	destinationsByBlob := map[string]string{}
@@ -153,7 +157,7 @@ func (c *Copy) ListLostDeletes(ctx context.Context, merge Merge, replacements []
 			destinationsByBlob[fields[1]] = path
 		}
 	}
-	differences, err := c.Diff(ctx, merge.Base, merge.Theirs)
+	differences, err := c.Diff(ctx, merge.Base, deletingSide)
 	if err != nil {
 		return nil, err
 	}

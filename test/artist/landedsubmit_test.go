@@ -23,8 +23,8 @@ func runForEachCommand(t *testing.T, test func(s *studio, command string), comma
 	}
 }
 
-// submitAsCopy commits a new file and an edit of notes, which the server rebases while alice's branch keeps the original.
-func submitAsCopy(s *studio) (alice, bob artist) {
+// submitBehindTheTip commits a new file and an edit of notes, which the server merges. alice does not pull that merge.
+func submitBehindTheTip(s *studio) (alice, bob artist) {
 	alice, bob = s.join("alice", "a"), s.join("bob", "b")
 	bob.CommitFile("bob.txt", "bob\n")
 	bob.RunGit("push")
@@ -36,7 +36,7 @@ func submitAsCopy(s *studio) (alice, bob artist) {
 	return alice, bob
 }
 
-func TestRevertOfACherryPickedFileLands(t *testing.T) {
+func TestRevertOfACherryPickedAssetLands(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
 		alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "b")
 		alice.runCausal("lock", harbor)
@@ -58,26 +58,9 @@ func TestRevertOfACherryPickedFileLands(t *testing.T) {
 
 		bob.RunGit("pull")
 		bob.expectFile(harbor, "harbor v0")
-		bob.expectFile(notes, expectedNotes)
+		bob.expectFile(notes, strings.Replace(expectedNotes, "one", "cheat", 1)) // Text merges as in Git.
 		bob.expectFile("fix.txt", "fix\n")
 	}, stockSubmit, causalSubmit)
-}
-
-func TestRevertOfACherryPickConflictsWithItsLaterEdit(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "b")
-	alice.CommitFile(notes, strings.Replace(seededNotes, "one", "cheat", 1))
-	alice.Run("sh", "-c", "git push origin HEAD:refs/heads/review && git revert --no-edit HEAD")
-	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review")
-	bob.CommitFile(notes, strings.Replace(seededNotes, "one", "better cheat", 1))
-	bob.RunGit("push")
-
-	cures := listCures(alice.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit"))
-	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
-
-	alice.WriteFile(notes, seededNotes)
-	alice.runCure(refusal)
-	s.expectPushed("main", notes, seededNotes)
 }
 
 func TestSubmittedDeleteOfARenamedFileIsRefused(t *testing.T) {
@@ -93,38 +76,40 @@ func TestSubmittedDeleteOfARenamedFileIsRefused(t *testing.T) {
 }
 
 func TestAmendOfASubmittedCommitLandsByTheAdvice(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
-		alice.Run("sh", "-c", "git rm cheats.txt && git commit --amend -m 'Without cheats'")
+	s := newStudio(t)
+	alice, bob := submitBehindTheTip(s)
+	alice.Run("sh", "-c", "git rm cheats.txt && git commit --amend -m 'Without cheats'")
 
-		alice.runCure(alice.RunExpectingFailure("git reset --soft", "sh", "-c", command))
-		alice.Run("sh", "-c", command)
+	alice.RunExpectingFailure(notes+" also changed on branch main", "sh", "-c", stockSubmit)
+	alice.submitAsFollowUp()
 
-		bob.RunGit("pull")
-		require.NoFileExists(s.t, bob.GetPath(cheatsPath))
-		require.Contains(s.t, bob.ReadFile(notes), "cheat")
-	}, stockSubmit, causalSubmit)
+	bob.RunGit("pull")
+	require.NoFileExists(t, bob.GetPath(cheatsPath))
+	require.Contains(t, bob.ReadFile(notes), "cheat")
 }
 
-func TestAmendThatSharesNoFileWithItsSubmittedCommitCanKeepBoth(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
-		alice.WriteFile("other.txt", "other\n")
-		alice.Run("sh", "-c", `git restore --source HEAD~ --staged --worktree . && git add other.txt &&
-			GIT_COMMITTER_DATE="@$(($(date +%s) + 1))" git commit --amend --no-edit`)
-
-		cures := listCures(alice.RunExpectingFailure("git reset --soft", "sh", "-c", command))
-		alice.Run("sh", "-c", cures[1]+" && "+command)
-
-		bob.RunGit("pull")
-		bob.expectFile(cheatsPath, "on\n")
-		bob.expectFile("other.txt", "other\n")
-	}, stockSubmit, causalSubmit)
+// submitAsFollowUp expects the question about a rewritten commit, and adds the result as a new commit.
+func (a artist) submitAsFollowUp() {
+	a.t.Helper()
+	cures := listCures(a.RunExpectingFailure("git reset --soft", "sh", "-c", causalSubmit))
+	a.Run("sh", "-c", cures[len(cures)-1])
 }
 
-func TestPullThatDropsTheRevertOfASubmitIsRefusedAndCorrected(t *testing.T) {
+func TestAmendThatSharesNoFileWithAStockSubmitCanKeepBoth(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile(cheatsPath, "on\n")
+	alice.Run("sh", "-c", stockSubmit+" && git mv cheats.txt other.txt && git commit --amend --no-edit")
+
+	alice.runCure(alice.RunExpectingFailure("You have rewritten or dropped pushed commits", "sh", "-c", causalSubmit))
+
+	s.expectPushed("main", cheatsPath, "on\n")
+	s.expectPushed("main", "other.txt", "on\n")
+}
+
+func TestStockPullKeepsTheRevertOfASubmit(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
+		alice, bob := submitBehindTheTip(s)
 		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete")
 		expectedNotes := strings.Replace(seededNotes, "seven", "bob", 1)
 		bob.CommitFile(notes, expectedNotes)
@@ -132,7 +117,6 @@ func TestPullThatDropsTheRevertOfASubmitIsRefusedAndCorrected(t *testing.T) {
 		alice.RunGit("pull", "--no-rebase")
 		alice.CommitFile("later.txt", "later\n")
 
-		alice.runCure(alice.RunExpectingFailure("that was undone", "sh", "-c", command))
 		alice.Run("sh", "-c", command)
 
 		bob.RunGit("pull")
@@ -142,34 +126,17 @@ func TestPullThatDropsTheRevertOfASubmitIsRefusedAndCorrected(t *testing.T) {
 	}, stockSubmit, causalSubmit, "git push")
 }
 
-func TestPullThatDropsARevertLandsWithOverwriteOrASecondRevert(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
-		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && git pull --no-rebase && "+command)
-		bob.RunGit("pull")
-		require.Equal(s.t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD"))
-	}, "git push -o overwrite", "git rm cheats.txt && git commit -m Again && git push")
+func TestStockPullReportsTheConflictOfARevertWithALaterEditOfTheSubmit(t *testing.T) {
+	alice, bob := submitBehindTheTip(newStudio(t))
+	bob.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && git push")
+	alice.CommitFile(cheatsPath, "more\n")
+
+	alice.RunExpectingFailure("CONFLICT (modify/delete): "+cheatsPath, "git", "pull", "--no-rebase")
 }
 
-func TestPullThatHidesTheConflictOfARevertIsRefusedUntilTheUserDecides(t *testing.T) {
-	const deleteCommand = "git rm cheats.txt && git commit -m Delete && git push"
-	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
-		bob.Run("sh", "-c", deleteCommand)
-		alice.CommitFile(cheatsPath, "more\n")
-		alice.RunGit("pull", "--no-rebase")
-
-		alice.RunExpectingFailure("edited that change further", "git", "push")
-		alice.Run("sh", "-c", command)
-
-		bob.RunGit("pull")
-		require.Equal(s.t, command == deleteCommand, bob.RunGit("ls-files", cheatsPath) == "")
-	}, deleteCommand, "git causal submit --overwrite")
-}
-
-func TestMergeShowsTheConflictOfARevertWithALaterEditOfItsCopy(t *testing.T) {
+func TestMergeShowsTheConflictOfARevertWithALaterEditOfTheSubmit(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := submitAsCopy(s)
+	alice, bob := submitBehindTheTip(s)
 	alice.RunGit("revert", "--no-edit", "HEAD")
 	bob.CommitFile(notes, strings.Replace(seededNotes, "one", "better cheat", 1))
 	bob.RunGit("push")
@@ -186,9 +153,9 @@ func TestMergeShowsTheConflictOfARevertWithALaterEditOfItsCopy(t *testing.T) {
 
 func TestMergeOfTheTrunkKeepsItsRevertOfASubmitThatWasAlsoPushed(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := submitAsCopy(s)
+	alice, bob := submitBehindTheTip(s)
 	alice.Run("sh", "-c", "git switch --create props && git push --set-upstream origin props")
-	bob.Run("sh", "-c", "git revert --no-edit HEAD && git push")
+	bob.Run("sh", "-c", "git revert --no-edit -m 1 HEAD && git push")
 
 	alice.runCausal("merge", "main")
 
@@ -196,9 +163,9 @@ func TestMergeOfTheTrunkKeepsItsRevertOfASubmitThatWasAlsoPushed(t *testing.T) {
 	require.NoFileExists(t, alice.GetPath(cheatsPath))
 }
 
-func TestSubmitWithAMergeKeepsTheDeleteOfAnAssetThatLandedAsACopy(t *testing.T) {
+func TestSubmitWithAMergeKeepsTheDeleteOfAnAssetThatAnEarlierSubmitAdded(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
-		alice, bob := submitAsCopy(s)
+		alice, bob := submitBehindTheTip(s)
 		alice.CommitFile(port, "port v1")
 		alice.Run("sh", "-c", stockSubmit)
 		alice.RunGit("lfs", "lock", port)
@@ -211,7 +178,7 @@ func TestSubmitWithAMergeKeepsTheDeleteOfAnAssetThatLandedAsACopy(t *testing.T) 
 	}, stockSubmit, causalSubmit)
 }
 
-func TestSubmitInACutOffOfficeMergesLinesButDropsNoEqualChange(t *testing.T) {
+func TestSubmitInACutOffOfficeMergesLinesAndKeepsItsCommitWithAnEqualChange(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	alice, bob := s.joinWithClone("alice", "b"), s.join("bob", "b")
@@ -221,11 +188,9 @@ func TestSubmitInACutOffOfficeMergesLinesButDropsNoEqualChange(t *testing.T) {
 	bob.CommitFile(notes, strings.NewReplacer("one", "fix", "four", "bob").Replace(seededNotes))
 	bob.RunGit("push")
 
-	alice.CommitFile(notes, strings.NewReplacer("one", "fix", "seven", "alice").Replace(seededNotes))
-	require.Contains(t, alice.expectRefusal(exitRefused, "submit"), "already has the same change to "+notes)
+	submitted := alice.CommitFile(notes, strings.NewReplacer("one", "fix", "seven", "alice").Replace(seededNotes))
+	require.Contains(t, alice.runCausal("submit"), "provisional")
 
-	alice.RunGit("reset", "--hard", "HEAD~")
-	alice.CommitFile(notes, strings.Replace(seededNotes, "seven", "alice", 1))
-	alice.runCausal("submit")
+	require.Equal(t, submitted, alice.GetRevision("origin/main^2"))
 	alice.expectFile(notes, "fix\ntwo\nthree\nbob\nfive\nsix\nalice\n")
 }
