@@ -13,7 +13,7 @@ const ProvisionalPrefix = "This push is provisional"
 
 // BranchRevision is a commit that was pushed to a branch.
 type BranchRevision struct {
-	// Branch may be empty. It lets the server recognize a commit that it rebuilt on that branch.
+	// Branch may be empty. It lets the server recognize a commit that it has merged or copied on that branch.
 	// If it is a trunk, a commit that only other branches have is missing.
 	Branch   string `json:"branch,omitempty"`
 	Revision string `json:"revision"`

@@ -21,8 +21,8 @@ import (
 // parallelLFSReadCount is the number of small LFS objects that one push reads at a time.
 const parallelLFSReadCount = 32
 
-// preparedObjects is the result of a push's preparation. It also serves the commits
-// that a submit is rebuilt into, which introduce no other blob.
+// preparedObjects is the result of a push's preparation. It also serves the
+// merge of a submit, which introduces no other blob.
 type preparedObjects struct {
 	// gcEpoch is the epoch in which the peers confirmed their copies.
 	gcEpoch  uint64

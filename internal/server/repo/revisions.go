@@ -91,7 +91,7 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision,
 		if err := validateRefName(refName); err != nil {
 			return false, err
 		}
-		if _, isRebuilt := h.keys.SubmittedCommit(refName, commit).Get(h.view); isRebuilt {
+		if _, hasLanded := h.keys.SubmittedCommit(refName, commit).Get(h.view); hasLanded {
 			return true, nil
 		}
 		trunkTip = h.findTipIfTrunk(refName)
@@ -151,8 +151,8 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 		return false, nil //nolint:nilerr // A clone can have a tag whose name the server refuses.
 	}
 	ref, exists := h.keys.Ref(refName).Get(h.view)
-	_, isRebuilt := h.keys.SubmittedCommit(refName, id).Get(h.view)
-	if isRebuilt || (exists && ref.Tip == id) {
+	_, hasLanded := h.keys.SubmittedCommit(refName, id).Get(h.view)
+	if hasLanded || (exists && ref.Tip == id) {
 		return true, nil
 	}
 	if strings.HasPrefix(refName, tagPrefix) {

@@ -210,7 +210,7 @@ func (r RepositoryKeys) ReplayedPush(pushID string) Key[Marker] {
 	return Key[Marker]{joinKey(tableReplayedPush, string(r), pushID)}
 }
 
-// SubmittedCommit names the tip that a branch got when a submit rebuilt commit on it.
+// SubmittedCommit names the tip that a branch got when commit landed on it through a merge or as a copy.
 func (r RepositoryKeys) SubmittedCommit(refName string, commit oid.ID) Key[oid.ID] {
 	return Key[oid.ID]{joinKey(tableSubmitted, string(r), refName) + string(commit[:])}
 }
