@@ -8,14 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // newStudioRequiringBase returns a studio whose repository has the setting of a new one.
 func newStudioRequiringBase(t *testing.T) *studio {
 	s := newStudio(t)
-	_, err := s.NewClient("admin", "a").SetSettings(t.Context(), api.RepositorySettings{RequiresBase: true})
-	require.NoError(t, err)
+	s.requireBase()
 	return s
+}
+
+func (s *studio) requireBase() {
+	_, err := s.NewClient("admin", "a").SetSettings(s.t.Context(), api.RepositorySettings{RequiresBase: true})
+	require.NoError(s.t, err)
 }
 
 // joinWithDefaults is join for a user whose first command runs setup, which the tests' configuration turns off.
@@ -70,4 +75,101 @@ func TestFirstCommandDoesNotStoreATokenFromTheEnvironment(t *testing.T) {
 
 	_, err := bob.TryRun("grep", "-rqF", s.cluster.Tokens["bob"], bob.Home, ".git")
 	require.ErrorContains(t, err, "exit status 1")
+}
+
+func TestFirstCommandNoticesAnEarlierSaveOverAPlaceholder(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		s.requireBase()
+		bob := s.joinWithDefaults("bob")
+		s.joinWithClone("alice", "a").edit(crate, "crate v1")
+		bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+		bob.WriteFile(crate, "unrelated")
+		bob.Run("sh", "-c", command)
+		bob.RunExpectingFailure("git causal setup", "git", "lfs", "lock", crate)
+		bob.runCausal("lock", crate)
+
+		require.Contains(s.t, bob.expectRefusal(exitLocalEdits, "submit", "-m", "Add a crate"), "placeholder")
+
+		s.expectPushed("main", crate, "crate v1")
+	}, "git add "+crate, "git commit --all --message Edit")
+}
+
+func TestFirstCommandNoticesAnEarlierSaveOutsideTheSparseCheckout(t *testing.T) {
+	s := newStudioRequiringBase(t)
+	bob := s.joinWithDefaults("bob")
+	bob.RunGit("sparse-checkout", "set", "Maps")
+	bob.WriteFile(crate, "unrelated")
+	bob.RunGit("add", "--sparse", crate)
+	bob.runCausal("lock", crate)
+
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "submit", "-m", "Add a crate"), "lacks the content")
+
+	s.expectPushed("main", crate, "crate v0")
+}
+
+func TestFirstCommandAcceptsAnEarlierEditOfAFileThatTheCloneHad(t *testing.T) {
+	s := newStudioRequiringBase(t)
+	bob := s.joinWithDefaults("bob")
+	bob.CommitFile(crate, "crate v1")
+	bob.runCausal("lock", crate)
+
+	bob.runCausal("submit")
+
+	s.expectPushed("main", crate, "crate v1")
+}
+
+func TestFirstCommandNoticesAConflictThatAnUncommittedEditResolved(t *testing.T) {
+	const binaryPath = "logo.bin"
+	s := newStudioRequiringBase(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile(binaryPath, "\x00v0")
+	alice.RunGit("push")
+	bob := s.joinWithDefaults("bob")
+	alice.edit(binaryPath, "\x00v1")
+	alice.edit(binaryPath, "\x00v2")
+	bob.CommitFile(binaryPath, "\x00v1")
+	bob.WriteFile(binaryPath, "\x00an edit of v1")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+	bob.RunGit("commit", "--all", "--no-edit")
+	bob.RunExpectingFailure("git causal setup", "git", "lfs", "lock", binaryPath)
+	bob.runCausal("lock", binaryPath)
+
+	bob.RunExpectingFailure("lacks the content", "git", "push")
+	bob.expectRefusal(exitLocalEdits, "submit")
+
+	s.expectPushed("main", binaryPath, "\x00v2")
+}
+
+func TestSubmitAsksAboutASaveOverAPlaceholderThatWasMovedWithoutGit(t *testing.T) {
+	const box = "Props/Box.uasset"
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.join("alice", "a").edit(crate, "crate v1")
+	bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+	bob.RunGit("lfs", "lock", crate)
+	bob.Run("mv", crate, box)
+	bob.WriteFile(box, "unrelated")
+	bob.RunGit("add", "--all")
+
+	refusal := bob.expectRefusal(exitLocalEdits, "submit", "-m", "Move")
+
+	s.expectPushed("main", crate, "crate v1")
+	bob.Run("sh", "-c", listCures(refusal)[1])
+	s.expectPushed("main", box, "unrelated")
+}
+
+func TestCloneFromACutOffReplicaCannotLockAStaleFileWithoutABaseRevision(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice := s.joinWithClone("alice", "a")
+	s.join("carol", "c") // Replica c then has the LFS objects.
+	s.cutOffOfficeC()
+	bob := s.join("bob", "c")
+	s.reconnectOfficeC()
+	revision := alice.edit(harbor, "harbor v1")
+
+	bob.RunExpectingFailure(revision, "git", "lfs", "lock", harbor)
+
+	bob.RunGit("pull")
+	bob.RunGit("lfs", "lock", harbor)
 }

@@ -32,16 +32,6 @@ func (s *studio) saveOverPlaceholder(a artist) {
 	a.RunGit("add", crate)
 }
 
-func TestKnownIssueSubmitWithoutHooksPublishesAStagedSaveOverAPlaceholder(t *testing.T) {
-	s := newStudio(t)
-	bob := s.join("bob", "a")
-	s.saveOverPlaceholder(bob)
-
-	bob.runWronglyAccepted("causal", "submit", "-m", "Add a crate")
-
-	s.expectPushed("main", crate, "unrelated")
-}
-
 func TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")
@@ -113,28 +103,6 @@ func TestKnownIssueStockAbortOverwritesAnUncommittedEdit(t *testing.T) {
 	testcluster.FailIfFixed(t, alice.ReadFile(harbor) == "saved during the merge", "the edit is on disk")
 	alice.expectFile(harbor, "committed")
 	require.Empty(t, alice.RunGit("stash", "list"))
-}
-
-func TestKnownIssueUncommittedEditOfAPlainBinaryResolvesAConflictWithoutSetup(t *testing.T) {
-	s := newStudio(t)
-	const binaryPath, staleEdit = "logo.bin", "\x00an edit of v1"
-	alice := s.join("alice", "a")
-	alice.CommitFile(binaryPath, "\x00v0")
-	alice.RunGit("push")
-	bob := s.join("bob", "a")
-	alice.edit(binaryPath, "\x00v1")
-	alice.edit(binaryPath, "\x00v2")
-	bob.CommitFile(binaryPath, "\x00v1")
-	bob.WriteFile(binaryPath, staleEdit)
-
-	output, err := bob.TryRun("git", "pull", "--no-rebase")
-
-	require.Error(t, err)
-	testcluster.FailIfFixed(t, bob.RunGit("ls-files", "--unmerged") == "", output)
-	bob.RunGit("commit", "--all", "--no-edit")
-	bob.runWronglyAccepted("lfs", "lock", binaryPath)
-	bob.runWronglyAccepted("push")
-	s.expectPushed("main", binaryPath, staleEdit)
 }
 
 func TestKnownIssueStockRebaseOfTwoMovesCopiesTheAsset(t *testing.T) {

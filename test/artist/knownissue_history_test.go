@@ -104,18 +104,6 @@ func TestKnownIssueRewrittenCommitOfARevokedTokenIsPublished(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBranchThatIsResetInPlaceToACommitIDKeepsItsScope(t *testing.T) {
-	alice := newStudio(t).joinWithClone("alice", "a")
-	alice.runCausal("scope", "create", "release")
-	alice.submitTextFile("next.txt")
-	alice.RunGit("switch", "-c", "fix", "origin/release")
-	alice.RunGit("switch", "-C", "fix", alice.GetRevision("main"))
-
-	output := alice.runCausal("lock", harbor)
-
-	testcluster.FailIfFixed(t, !strings.Contains(output, "scope release"), output)
-}
-
 func TestKnownIssueWaitsFormACycleAcrossScopes(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")

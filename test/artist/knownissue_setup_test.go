@@ -35,41 +35,6 @@ func TestKnownIssueStockPruneOfGitLFS33DeletesAStagedEdit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMirrorGetsNoLFSObjectsWithoutThePushHookOfSetup(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		bob := s.join("bob", "a")
-		bob.RunGit("config", "http.extraHeader", "X-Office: north")
-		bob.runCausal("setup")
-		require.NotEmpty(s.t, bob.RunGit("config", "lfs.url"))
-		mirror := addMirrorRemote(s.t, bob)
-
-		_, err := bob.TryRun("sh", "-c", command)
-
-		testcluster.FailIfFixed(s.t, err != nil || len(listMirrorObjects(s.t, mirror)) > 0, err)
-		bob.RunGit("-c", "lfs.pushurl=file://"+mirror, "lfs", "push", "--all", "mirror")
-		require.NotEmpty(s.t, listMirrorObjects(s.t, mirror))
-	}, "git lfs push --all mirror",
-		`printf '#!/bin/sh\necho own hook\ngit lfs pre-push "$@"\n' >.git/hooks/pre-push && git push mirror main`)
-}
-
-func TestKnownIssueSubmitPublishesASaveOverAPlaceholderThatWasMovedWithoutGit(t *testing.T) {
-	const box = "Props/Box.uasset"
-	s := newStudio(t)
-	bob := s.joinWithClone("bob", "a")
-	s.join("alice", "a").edit(crate, "crate v1")
-	bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
-	bob.RunGit("lfs", "lock", crate)
-	bob.Run("mv", crate, box)
-	require.Contains(t, bob.ReadFile(box), "oid sha256:")
-	bob.WriteFile(box, "unrelated")
-	bob.RunGit("add", "--all")
-
-	bob.runWronglyAccepted("causal", "submit", "-m", "Move")
-
-	testcluster.FailIfFixed(t, s.join("carol", "a").isTracked(crate), "main has the asset")
-	s.expectPushed("main", box, "unrelated")
-}
-
 // pullLFSConfigByURL pulls an .lfsconfig that names another server, without the remote helper.
 // It returns the header of that server's last request, or nil if it got none. configure runs before setup.
 func pullLFSConfigByURL(t *testing.T, configure func(s *studio, bob artist)) *http.Header {

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 // addMirrorRemote adds an empty bare repository as the remote "mirror", and returns its directory.
@@ -45,12 +43,14 @@ func TestMirrorGetsLFSObjectsDespiteAnUnscopedHeaderAndAFetchedLFSConfig(t *test
 	require.NotEmpty(t, listMirrorObjects(t, mirror))
 }
 
-// pushToMirrorAsAdvised requires a refusal of the push, and that its advice uploads the LFS objects.
-func pushToMirrorAsAdvised(t *testing.T, user artist, remoteName, mirror string) {
+// pushToMirrorAsAdvised requires a refusal of a push to the URL of a new mirror, and that its advice uploads the LFS objects.
+func pushToMirrorAsAdvised(t *testing.T, user artist) {
 	t.Helper()
-	user.RunExpectingFailure("git -c lfs.pushurl=file://"+mirror+" push", "git", "push", remoteName, "main")
+	mirror := filepath.Join(t.TempDir(), "mirror.git")
+	user.RunGit("init", "--bare", mirror)
+	user.RunExpectingFailure("git -c lfs.pushurl=file://"+mirror+" push", "git", "push", "file://"+mirror, "main")
 	require.Empty(t, user.RunGit("--git-dir", mirror, "for-each-ref"))
-	user.RunGit("-c", "lfs.pushurl=file://"+mirror, "push", remoteName, "main")
+	user.RunGit("-c", "lfs.pushurl=file://"+mirror, "push", "file://"+mirror, "main")
 	require.NotEmpty(t, listMirrorObjects(t, mirror))
 }
 
@@ -63,7 +63,7 @@ func TestPushToAMirrorIsRefusedIfItsLFSObjectsWouldGoToTheReplicas(t *testing.T)
 	bob.RunGit("fetch")
 	bob.RunGit("lfs", "install", "--local")
 
-	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
+	pushToMirrorAsAdvised(t, bob)
 
 	bob.CommitFile("Maps/New.umap", "new v0")
 	bob.RunGit("push")
@@ -79,12 +79,11 @@ func TestReplacedAndResetPushHooksRefuseAPushWithoutLFSObjects(t *testing.T) {
 	bob.runCausal("setup")
 	bob.runCausal("setup", "--replace-push-hook")
 	require.Contains(t, bob.ReadFile(".git/hooks/pre-push"), "upload-objects")
-	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
+	pushToMirrorAsAdvised(t, bob)
 
-	bob.RunGit("remote", "remove", "mirror")
 	bob.RunGit("lfs", "update", "--force")
 	bob.runCausal("status")
-	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
+	pushToMirrorAsAdvised(t, bob)
 }
 
 // countBatchRequestsAtPushURL runs setup and "git lfs push" with a push URL whose server answers /api/ with apiStatus and apiBody.
@@ -123,9 +122,43 @@ func TestPushURLOfAnotherKindOfServerThatRefusesSetupGetsLFSUploads(t *testing.T
 	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusUnauthorized, ""))
 }
 
-func TestKnownIssuePushURLOfAnotherClusterThatRefusesSetupGetsNoLFSUploads(t *testing.T) {
-	batchCount := countBatchRequestsAtPushURL(t, http.StatusUnauthorized, `{"code": "unauthenticated", "message": "Sign in."}`)
-	testcluster.FailIfFixed(t, batchCount > 0, batchCount)
+func TestPushURLOfAnotherClusterThatRefusesSetupGetsLFSUploads(t *testing.T) {
+	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusUnauthorized, `{"code": "unauthenticated", "message": "Sign in."}`))
+}
+
+func TestPushURLOfAServerThatIsUnavailableDuringSetupGetsLFSUploads(t *testing.T) {
+	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusServiceUnavailable, `{"code": "unavailable", "message": "Wait."}`))
+}
+
+func TestSecondRemoteThatIsAddedAfterAnOverrideGetsItsLFSObjects(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.join("bob", "a")
+		bob.RunGit("config", "http.extraHeader", "X-Office: north")
+		bob.runCausal("setup")
+		require.NotEmpty(s.t, bob.RunGit("config", "lfs.url"))
+		mirror := addMirrorRemote(s.t, bob)
+
+		bob.RunExpectingFailure("Repeat the command", "sh", "-c", command)
+		bob.Run("sh", "-c", command)
+
+		require.NotEmpty(s.t, listMirrorObjects(s.t, mirror))
+		bob.RunGit("lfs", "lock", harbor)
+	}, "git lfs push --all mirror", "git push mirror main",
+		`printf '#!/bin/sh\necho own hook\ngit lfs pre-push "$@"\n' >.git/hooks/pre-push && git push mirror main`)
+}
+
+func TestSetupWithASecondRemoteDoesNotOverrideTheLFSURL(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+s.cluster.GetReplica("a").URL+"/other.git/info/lfs\n")
+	alice.RunGit("push", "--no-verify", "origin", "HEAD:refs/heads/side")
+	bob := s.join("bob", "a")
+	mirror := addMirrorRemote(t, bob)
+
+	require.Contains(t, bob.runCausal("setup"), "Remove that URL from .lfsconfig")
+
+	bob.RunGit("lfs", "push", "--all", "mirror")
+	require.NotEmpty(t, listMirrorObjects(t, mirror))
 }
 
 func TestStockLockFollowsANewRemoteURLInACloneThatOverridesTheLFSURL(t *testing.T) {

@@ -25,6 +25,9 @@ func renderAbort(w *textWriter, result artist.AbortResult) {
 		return
 	}
 	w.printf("Canceled the git %s.", result.Operation)
+	w.printLocks("Unlocked", result.Released)
+	w.printLocks("Queued the release of", result.Queued)
+	w.printLocks("Kept, for your edits, the lock of", result.KeptLocks)
 	if result.Stash != "" {
 		w.printPaths("Stashed", result.StashedPaths)
 		w.printf("These changes belong to versions that this branch lacks, or to the canceled operation. \"git stash pop\" brings them back.")

@@ -75,6 +75,7 @@ func renderUnlock(w *textWriter, result artist.UnlockResult) {
 	if len(result.Released)+len(result.Queued) == 0 {
 		w.printf("Nothing to unlock.")
 	}
+	w.printLines(result.OtherScopeLocks.Describe())
 	if result.IsOffline {
 		w.printf("%s", result.Describe())
 	}

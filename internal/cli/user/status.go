@@ -39,7 +39,7 @@ func renderStatus(w *textWriter, result artist.StatusResult, listsAll bool) {
 	if result.IsOffline {
 		w.printf("%s", result.Describe())
 	}
-	if len(result.Files) == 0 {
+	if len(result.Files) == 0 && len(result.OtherScopeLocks) == 0 {
 		w.printf("You have no changed or locked files.")
 	}
 	if len(result.Files) > maxStatusEntries && !listsAll {
@@ -51,6 +51,7 @@ func renderStatus(w *textWriter, result artist.StatusResult, listsAll bool) {
 	}
 	w.printLines(result.DescribeTaken())
 	w.printLines(result.Waiters.Describe())
+	w.printLines(result.OtherScopeLocks.Describe())
 }
 
 func renderFile(w *textWriter, file artist.FileReport, isOffline bool) {

@@ -305,7 +305,7 @@ func TestNewBranchForADivergedPushKeepsItsScope(t *testing.T) {
 			cutOffReplicaC(cluster)
 			commit := bob.CommitFile("fix.txt", "fix\n")
 			pushProvisionally(t, bob, "-o", "parent-scope=release", "HEAD:refs/heads/fix")
-			alice.RunGit("push", "origin", majorityRefspec)
+			alice.RunGit("push", "-o", "scope=default", "origin", majorityRefspec)
 			healAndWaitForEmptyJournal(t, cluster)
 
 			bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])
@@ -326,7 +326,7 @@ func TestCreationWithoutCommitsDivergesIfAnotherScopeHasTakenItsName(t *testing.
 	bob := repository.Clone("bob", "c")
 	cutOffReplicaC(cluster)
 	pushProvisionally(t, bob, "-o", "parent-scope=release", "HEAD:refs/heads/fix")
-	alice.RunGit("push", "origin", "HEAD:refs/heads/fix")
+	alice.RunGit("push", "-o", "scope=default", "origin", "HEAD:refs/heads/fix")
 
 	healAndWaitForEmptyJournal(t, cluster)
 
@@ -348,7 +348,7 @@ func TestDivergedPushIsNotRebasedOntoAnotherScopesBranchOfItsName(t *testing.T) 
 	cutOffReplicaC(cluster)
 	commit := bob.CommitFile("fix.txt", "fix\n")
 	pushProvisionally(t, bob, "HEAD:refs/heads/fix")
-	alice.Run("sh", "-c", "git push origin :fix && git push origin HEAD:refs/heads/fix")
+	alice.Run("sh", "-c", "git push origin :fix && git push -o scope=default origin HEAD:refs/heads/fix")
 	healAndWaitForEmptyJournal(t, cluster)
 
 	bob.Run("sh", "-c", listAdvisedCommands(waitForBobsDivergedRefs(t, repository, 1)[0])[0])

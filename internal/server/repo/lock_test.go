@@ -258,7 +258,7 @@ func TestRegisteredBranchLocksInItsParentsScopeBeforeItIsPushed(t *testing.T) {
 	requireChain(t, alice, harborMap)
 }
 
-func TestLockWithoutABaseIsRefusedOnlyAfterAKnownEarlierContact(t *testing.T) {
+func TestLockWithoutABaseNeedsAContactSinceTheEdit(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))
 	bob, alice := repository.Clone("bob", "b"), repository.Clone("alice", "a") // before any edit
@@ -268,7 +268,9 @@ func TestLockWithoutABaseIsRefusedOnlyAfterAKnownEarlierContact(t *testing.T) {
 
 	alice.RunExpectingFailure(edit, "git", "lfs", "lock", harborMap)
 	carol := repository.NewClient("carol", "c") // She has never fetched.
-	releaseLocks(t, carol, lockPaths(t, carol, harborMap)...)
+	_, err := carol.Lock(t.Context(), api.LockRequest{Paths: []string{harborMap}})
+	testcluster.RequireCode(t, err, api.CodeBehind)
+	lockPaths(t, carol, castleMap) // Nobody has edited it.
 	alice.RunGit("pull")
 	alice.RunGit("lfs", "lock", harborMap)
 }

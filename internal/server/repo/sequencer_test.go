@@ -123,7 +123,7 @@ func TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles(t *testing.T) {
 	// The stored tip lacks this edit, so a lock that read it there would be refused.
 	time.AfterFunc(300*time.Millisecond, func() { limitLinksTo(0) })
 	testcluster.WaitUntil(t, "the pack has arrived within a request's time limit", func() bool {
-		_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{harborMap}})
+		_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", BaseRevision: edit, Paths: []string{harborMap}})
 		return api.GetCode(err) != api.CodeUnavailable
 	})
 	require.NoError(t, err)

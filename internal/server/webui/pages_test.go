@@ -39,7 +39,10 @@ func (s *studio) getPageURL(replicaName, pageName string) string {
 }
 
 func (s *studio) lockPaths(user, branch string, paths ...string) []api.Lock {
-	locks, err := s.NewClient(user, "a").Lock(s.t.Context(), api.LockRequest{Branch: branch, Paths: paths})
+	server := s.NewClient(user, "a")
+	pushed, _, err := server.GetBranch(s.t.Context(), branch)
+	require.NoError(s.t, err)
+	locks, err := server.Lock(s.t.Context(), api.LockRequest{Branch: branch, BaseRevision: pushed.Tip, Paths: paths})
 	require.NoError(s.t, err)
 	return locks
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
@@ -17,6 +18,10 @@ type AbortResult struct {
 	// StashedPaths were edited on top of a version that only the operation had. Stash has those edits.
 	StashedPaths []string `json:"stashed_paths,omitempty"`
 	Stash        string   `json:"stash,omitempty"`
+	// Released, Queued and KeptLocks divide the locks that the canceled "git causal merge" had taken. KeptLocks have edits.
+	Released  []api.Lock `json:"released,omitempty"`
+	Queued    []api.Lock `json:"queued,omitempty"`
+	KeptLocks []api.Lock `json:"kept_locks,omitempty"`
 }
 
 // Abort cancels the unfinished Git operation, and keeps the uncommitted edits. It needs no server.
@@ -24,6 +29,10 @@ func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
 	result := AbortResult{Operation: s.workingCopy.GetAbortableOperation()}
 	if result.Operation == "" {
 		return result, nil
+	}
+	locks, err := s.readMergeLocks()
+	if err != nil {
+		return result, err
 	}
 	stashed, err := s.workingCopy.AbortOperation(ctx)
 	if errors.Is(err, workcopy.ErrHeadMoved) {
@@ -43,6 +52,10 @@ func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
 	if len(stashed.Paths) > 0 {
 		result.StashedPaths, result.Stash = stashed.Paths, stashed.Stash.String()
 	}
+	if err != nil {
+		return result, err
+	}
+	err = s.releaseMergeLocks(ctx, locks, &result)
 	return result, err
 }
 

@@ -32,7 +32,7 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	case "get":
 		if origin.HadFormerLFSURL && !remote.IsCalledByTransport() {
 			// Without "quit", Git would prompt for the token.
-			return "quit=1\n", refuse(CodeUsage, "Git LFS still used the former URL of remote "+workingCopy.Remote+".",
+			return "quit=1\n", refuse(CodeUsage, "The remotes of this clone have changed, and Git LFS still used its former URL.",
 				"Repeat the command, which then uses the new one.")
 		}
 		return getCredentialReply(ctx, workingCopy, origin, given.User)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -20,29 +19,30 @@ import (
 func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
 	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
 	lfsURLs = append(lfsURLs, s.remote.ListForeignLFSURLs(s.workingCopy.Remote)...)
-	overridesInAdvance := s.remote.HasUnscopedCredentials() || (s.remote.HasUnscopedHeader() && !hasOtherRemote(s.workingCopy))
+	overridesInAdvance := s.remote.HasUnscopedCredentials() || (s.remote.HasUnscopedHeader() && !s.remote.HasSecondRemote())
 	if err != nil || (len(lfsURLs) == 0 && !overridesInAdvance) {
 		return err
 	}
 	// Even a replica's URL must be overridden, or git-lfs would not follow a failover.
-	if slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) }) {
+	isForeign := slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) })
+	if isForeign && s.remote.CanOverrideLFSURL() {
 		s.notifyInfo("Git LFS was configured for another server, as in .lfsconfig. This clone now overrides that.")
 	}
-	warnAboutOtherRemotes(s.workingCopy, s.reporter)
+	warnAboutSecondRemote(s.remote, s.workingCopy.Remote, isForeign, s.reporter)
 	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
 }
 
-func hasOtherRemote(workingCopy *workcopy.Copy) bool {
-	return slices.ContainsFunc(workingCopy.Config, func(setting gitcli.Setting) bool {
-		return strings.HasPrefix(setting.Key, "remote.") && strings.HasSuffix(setting.Key, ".url") &&
-			setting.Key != "remote."+workingCopy.Remote+".url"
-	})
-}
-
-func warnAboutOtherRemotes(workingCopy *workcopy.Copy, reporter Reporter) {
-	if hasOtherRemote(workingCopy) {
-		reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone sets lfs.url, so a push to any remote uploads its LFS objects to " +
-			workingCopy.Remote + ".\nTo upload them to another remote:  git -c lfs.pushurl=LFS_URL lfs push --all REMOTE"})
+// warnAboutSecondRemote says what a second remote means for a clone that needs an override. isForeign reports the URL of another LFS server.
+func warnAboutSecondRemote(origin *remote.Remote, remoteName string, isForeign bool, reporter Reporter) {
+	switch {
+	case origin.HasSecondRemote() && origin.CanOverrideLFSURL():
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "Git LFS would send your token to any host, so this clone sets lfs.url, " +
+			"and a push to any remote uploads its LFS objects to " + remoteName + ".\n" +
+			"To upload them to another remote:  git -c lfs.pushurl=LFS_URL lfs push --all REMOTE"})
+	case origin.HasSecondRemote() && isForeign:
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "Git LFS is configured for another server, as in .lfsconfig, so stock Git locks and " +
+			"uploads there. An override would also redirect this clone's second remote.\n" +
+			"Remove that URL from .lfsconfig on each branch, or remove the second remote and run:  git causal setup"})
 	}
 }
 
@@ -67,7 +67,11 @@ func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, repor
 	if len(fetchedTips) > 0 && len(slices.DeleteFunc(lfsURLs, origin.IsOwnLFSURL)) == 0 {
 		return nil // A replica's URL only prevents failover, so the index hook overrides it after a checkout.
 	}
-	warnAboutOtherRemotes(workingCopy, reporter)
+	// Without an override, the index hook would repeat the warning at every command.
+	warnAboutSecondRemote(origin, workingCopy.Remote, len(fetchedTips) > 0, reporter)
+	if !origin.CanOverrideLFSURL() {
+		return nil
+	}
 	return errors.Join(installUploadCheck(workingCopy), origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote)))
 }
 

@@ -359,6 +359,10 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if err := s.workingCopy.PrepareUpdate(ctx, job.merged); err != nil {
 		return err
 	}
+	ledger, err := s.store.ReadLedger()
+	if err != nil {
+		return err
+	}
 	if err := s.lockForMerge(ctx, job.plan.locks, result); err != nil {
 		return s.explainMergeLockRefusal(ctx, job, err)
 	}
@@ -372,6 +376,9 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 		return err
 	}
 	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, textConflicts); err != nil {
+		return err
+	}
+	if err := s.recordMergeLocks(result.Locks, ledger.Held); err != nil {
 		return err
 	}
 	commit := "git commit --no-edit "

@@ -91,6 +91,11 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := origin.RecordOtherServers(ctx, workingCopy.Remote, credentials); err != nil {
 		return SetupResult{}, err
 	}
+	if workingCopy.Config.Get(remote.ReplicaKey) == "" {
+		if err := workingCopy.RecordEditsBeforeSetup(ctx); err != nil {
+			return SetupResult{}, err
+		}
+	}
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}

@@ -24,7 +24,8 @@ type StatusResult struct {
 	// Taken are the files with work from other branches that this branch does not have on the server.
 	Taken []TakenFile `json:"taken"`
 	// Waiters are the queues of the user's locks in Files.
-	Waiters Waiters `json:"waiters"`
+	Waiters         Waiters         `json:"waiters"`
+	OtherScopeLocks OtherScopeLocks `json:"other_scope_locks"`
 }
 
 // Status reports on the changed files and the user's locks that arguments
@@ -69,6 +70,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		result.IsOffline = !isEmpty
 	}
 	if err != nil {
+		return result, err
+	}
+	if result.OtherScopeLocks, err = s.listOtherScopeLocks(result.Scope, arguments); err != nil {
 		return result, err
 	}
 	var shownLocks []api.Lock

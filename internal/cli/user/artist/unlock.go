@@ -32,6 +32,8 @@ type UnlockResult struct {
 	Released []api.Lock `json:"released"`
 	// Queued are the locks that will be released at the next contact.
 	Queued []api.Lock `json:"queued"`
+	// OtherScopeLocks are selected, and stay.
+	OtherScopeLocks OtherScopeLocks `json:"other_scope_locks"`
 	Freshness
 }
 
@@ -44,6 +46,9 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	}
 	selectors, err := s.parseUniqueSelectors(options.Paths)
 	if err != nil {
+		return result, err
+	}
+	if result.OtherScopeLocks, err = s.listOtherScopeLocks(scope, options.Paths); err != nil {
 		return result, err
 	}
 	if !result.IsOffline {

@@ -21,8 +21,26 @@ func (r *Remote) IsOwnLFSURL(lfsURL string) bool {
 	return slices.ContainsFunc(r.ReplicaURLs, func(replicaURL string) bool { return r.GetLFSURL(replicaURL) == lfsURL })
 }
 
-// OverrideLFSURL points stock git-lfs at a replica, whatever URL .lfsconfig gives.
+// HasSecondRemote reports a clone with more than one remote.
+func (r *Remote) HasSecondRemote() bool {
+	urlKeys := map[string]bool{}
+	for _, setting := range r.config {
+		if strings.HasPrefix(setting.Key, "remote.") && strings.HasSuffix(setting.Key, ".url") {
+			urlKeys[setting.Key] = true
+		}
+	}
+	return len(urlKeys) > 1
+}
+
+// CanOverrideLFSURL reports false if lfsURLKeys would send a second remote's uploads to the replicas, so that
+// its server silently got none. That risk is accepted only where any .lfsconfig could otherwise obtain the token.
+func (r *Remote) CanOverrideLFSURL() bool { return !r.HasSecondRemote() || r.HasUnscopedCredentials() }
+
+// OverrideLFSURL points stock git-lfs at a replica, whatever URL .lfsconfig gives, if CanOverrideLFSURL.
 func (r *Remote) OverrideLFSURL(ctx context.Context, replicaURL string) error {
+	if !r.CanOverrideLFSURL() {
+		return nil
+	}
 	for _, key := range lfsURLKeys {
 		if r.config.Get(key) == r.GetLFSURL(replicaURL) {
 			continue
@@ -100,7 +118,11 @@ func (r *Remote) ListForeignLFSURLs(remoteName string) []string {
 
 // ReplaceFormerLFSURLs points git-lfs at r if the clone still names an endpoint that the remote named remoteName
 // had before "git remote set-url". WriteSenderPolicy has left a key for each of those.
+// It also removes the override of a clone that has gained a second remote.
 func (r *Remote) ReplaceFormerLFSURLs(ctx context.Context, remoteName string) error {
+	if err := r.removeLFSURLOverride(ctx); err != nil {
+		return err
+	}
 	fetchKey, pushKey := formatRemoteLFSKeys(remoteName)
 	for _, key := range append([]string{fetchKey, pushKey}, lfsURLKeys...) {
 		lfsURL := r.config.Get(key)
@@ -113,6 +135,26 @@ func (r *Remote) ReplaceFormerLFSURLs(ctx context.Context, remoteName string) er
 		}
 		r.HadFormerLFSURL = true
 		if err := r.git.WriteConfig(ctx, key, r.GetLFSURL(r.ReplicaURLs[0])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeLFSURLOverride undoes OverrideLFSURL unless CanOverrideLFSURL.
+func (r *Remote) removeLFSURLOverride(ctx context.Context) error {
+	for _, key := range lfsURLKeys {
+		lfsURL := r.config.Get(key)
+		if lfsURL == "" || r.config.Get(formatPolicyKey(lfsURL)) == "" || r.CanOverrideLFSURL() {
+			continue
+		}
+		// The read fails if the key is not set. A value of the command line is the user's choice.
+		if stored, _ := r.git.Read(ctx, "config", "--local", key); stored != lfsURL {
+			continue
+		}
+		r.HadFormerLFSURL = true
+		r.config = slices.DeleteFunc(slices.Clone(r.config), func(setting gitcli.Setting) bool { return setting.Key == key })
+		if err := r.git.WriteConfig(ctx, key); err != nil {
 			return err
 		}
 	}

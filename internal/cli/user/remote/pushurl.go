@@ -2,16 +2,14 @@ package remote
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"slices"
 	"strings"
 
-	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
 )
 
-// otherServerKey lists the base URLs of push URLs that RecordOtherServers found to be outside the cluster.
+// otherServerKey lists the base URLs of push URLs that RecordOtherServers could not prove to be names of the cluster.
 const otherServerKey = "causal.otherserver"
 
 func formatPushURLKey(remoteName string) string { return "remote." + remoteName + ".pushurl" }
@@ -93,39 +91,41 @@ func (r *Remote) pushesOnlyToOtherServers(ctx context.Context, remoteName string
 	})
 }
 
-// RecordOtherServers adds to otherServerKey, so that RedirectLFS leaves the uploads to those servers alone.
+// RecordOtherServers writes otherServerKey, so that RedirectLFS leaves the uploads to those servers alone.
 func (r *Remote) RecordOtherServers(ctx context.Context, remoteName string, credentials Credentials) error {
 	if !r.HasPushURL(remoteName) {
 		return nil
 	}
+	var otherURLs []string
 	for _, baseURL := range r.listPushBaseURLs(ctx, remoteName) {
-		isKnown := slices.Contains(r.ReplicaURLs, baseURL) || slices.Contains(r.config.GetAll(otherServerKey), baseURL)
-		if baseURL == "" || isKnown || !r.isOtherServer(ctx, baseURL, credentials) {
-			continue
-		}
-		r.config = append(slices.Clone(r.config), gitcli.Setting{Key: otherServerKey, Value: baseURL})
-		if err := r.git.WriteConfig(ctx, otherServerKey, r.config.GetAll(otherServerKey)...); err != nil {
-			return err
+		if baseURL != "" && !slices.Contains(r.ReplicaURLs, baseURL) && !r.isSameCluster(ctx, baseURL, credentials) {
+			otherURLs = append(otherURLs, baseURL)
 		}
 	}
-	return nil
+	if slices.Equal(otherURLs, r.config.GetAll(otherServerKey)) {
+		return nil
+	}
+	r.config = slices.DeleteFunc(slices.Clone(r.config), func(setting gitcli.Setting) bool { return setting.Key == otherServerKey })
+	for _, baseURL := range otherURLs {
+		r.config = append(r.config, gitcli.Setting{Key: otherServerKey, Value: baseURL})
+	}
+	return r.git.WriteConfig(ctx, otherServerKey, otherURLs...)
 }
 
-// isOtherServer reports whether the server at baseURL lacks the API, or lists none of the replicas that r's cluster lists.
-// It returns false if either is unreachable or is a replica that refuses the request. credentials are sent only to r.
-func (r *Remote) isOtherServer(ctx context.Context, baseURL string, credentials Credentials) bool {
+// isSameCluster reports whether the server at baseURL lists one of the replicas that r's cluster lists.
+// A server that is unreachable or refuses the request proves nothing. credentials are sent only to r.
+func (r *Remote) isSameCluster(ctx context.Context, baseURL string, credentials Credentials) bool {
 	other, err := New(ctx, r.git, r.config, r.GetGitURL(baseURL))
 	if err != nil {
 		return false
 	}
-	otherCredentials, _ := other.FindCredentials(ctx, Credentials{}, false) // Status 404 needs none.
-	otherURLs, err := other.fetchReplicaURLs(ctx, otherCredentials)
-	if err != nil {
-		refusal, isRefusal := errors.AsType[*api.Refusal](err)
-		return isRefusal && (refusal.Code == api.CodeNotFound || (refusal.IsFromStatus && refusal.Code != api.CodeInvalid))
+	otherCredentials, _ := other.FindCredentials(ctx, Credentials{}, false) // Without any, the request fails.
+	otherURLs, _ := other.fetchReplicaURLs(ctx, otherCredentials)
+	if len(otherURLs) == 0 {
+		return false
 	}
-	ownURLs, err := r.fetchReplicaURLs(ctx, credentials)
-	return err == nil && !slices.ContainsFunc(ownURLs, func(ownURL string) bool { return slices.Contains(otherURLs, ownURL) })
+	ownURLs, _ := r.fetchReplicaURLs(ctx, credentials)
+	return slices.ContainsFunc(ownURLs, func(ownURL string) bool { return slices.Contains(otherURLs, ownURL) })
 }
 
 func (r *Remote) fetchReplicaURLs(ctx context.Context, credentials Credentials) ([]string, error) {

@@ -343,8 +343,10 @@ func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVe
 	}
 	working, err := c.ReadWorkingFiles(ctx, listFilePaths(placeholders), false)
 	for index, file := range working {
-		if !file.IsAbsent() && file.ID != placeholders[index].ID {
-			versions[getVersion(placeholders[index])] = unseenVersion{EditID: file.ID}
+		// An absent placeholder has a zero EditID. It may have been moved without Git, and saved over at its new path.
+		key := getVersion(placeholders[index])
+		if _, isKnown := versions[key]; file.ID != key.ID && (!file.IsAbsent() || !isKnown) {
+			versions[key] = unseenVersion{EditID: file.ID}
 		}
 	}
 	return err
@@ -427,9 +429,25 @@ func (v unseenVersions) listUnseenMoves(changes []Difference) (paths []string) {
 			paths = append(paths, source, created.Path)
 		} else if source == key.Path && !version.EditID.IsZero() && createdPaths[version.EditID] != "" {
 			paths = append(paths, source, createdPaths[version.EditID])
+		} else if source == key.Path && version == (unseenVersion{}) && createdPaths[key.ID] == "" {
+			paths = append(paths, listPossibleDestinations(source, createdFiles, deletedPaths)...)
 		}
 	}
 	return paths
+}
+
+// listPossibleDestinations returns source, the path of a deleted placeholder, and the staged new files of its type that
+// are no other file's move, or nothing if there are none. No record says which of them, if any, was saved over the placeholder.
+func listPossibleDestinations(source string, createdFiles map[string]File, deletedPaths map[oid.ID]string) (paths []string) {
+	for path, file := range createdFiles {
+		if !file.ID.IsZero() && deletedPaths[file.ID] == "" && strings.EqualFold(filepath.Ext(path), filepath.Ext(source)) {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return append(paths, source)
 }
 
 // listUnseenResolutions returns the paths at which an unpushed merge up to tip replaces one of versions with its recorded edit.

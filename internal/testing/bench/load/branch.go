@@ -142,6 +142,9 @@ func (d *Driver) CreateBranch(office int, user *protocol.User, name string, tip 
 
 func (d *Driver) pushRef(office int, user *protocol.User, branch string, command gitproto.Command, pack [][]byte, options []string, prepareRetry func(office int) error) error {
 	command.Ref = "refs/heads/" + branch
+	if command.Old.IsZero() && len(options) == 0 {
+		options = []string{"scope=" + api.DefaultScope} // A release may have been cut at the fork point.
+	}
 	push := protocol.Push{Commands: []gitproto.Command{command}, Options: options, Pack: pack, RequestID: d.NewRequestID()}
 	if slices.ContainsFunc(pack, func(part []byte) bool { return len(part) > bulkPackSize }) {
 		push.Timeout = BulkPushTimeout

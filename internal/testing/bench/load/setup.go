@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -54,9 +55,7 @@ func (d *Driver) PushBatches(ctx context.Context, user *protocol.User, batches [
 		push := protocol.Push{Pack: batch.Pack, RequestID: d.NewRequestID(), Timeout: BulkPushTimeout}
 		for _, branch := range batch.Branches {
 			push.Commands = append(push.Commands, gitproto.Command{Ref: "refs/heads/" + branch.Name, New: branch.Tip})
-			if branch.Scope != "" {
-				push.Options = []string{"scope=" + branch.Scope}
-			}
+			push.Options = []string{"scope=" + cmp.Or(branch.Scope, api.DefaultScope)}
 		}
 		if _, err := d.Retry(0, func(int) error { _, err := d.Offices[0].Endpoint.Push(user, push); return err }); err != nil {
 			return fmt.Errorf("push %d branches from %s on: %w", len(batch.Branches), batch.Branches[0].Name, err)
