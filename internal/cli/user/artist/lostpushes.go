@@ -42,9 +42,9 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	})
 	return c.updateRecord(func(record *lockview.PushRecord) {
 		// Another process may have recorded a push meanwhile.
-		record.Updates = append(updates, slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool {
+		record.Updates = slices.Concat(updates, slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool {
 			return slices.ContainsFunc(updates, update.IsSame)
-		})...)
+		}))
 	})
 }
 
