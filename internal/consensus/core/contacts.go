@@ -60,11 +60,11 @@ func getReportedContact(reporter *peerState, memberID uint64) contact {
 }
 
 // compareContacts calls isTrue for each member that is neither this replica nor voter, with the contact that
-// each of them has with it. It reports whether any call returned true.
+// each of them has with it. It reports whether any call returned true. It skips a degraded member, whose gaps are not its links'.
 func (c *Core) compareContacts(voter *peerState, isTrue func(member *peerState, own, reported contact) bool) bool {
 	for _, member := range c.knownTable.GetMembers() {
 		peer := c.getPeer(member.Name)
-		if peer != nil && peer != voter && isTrue(peer, peer.getContact(), getReportedContact(voter, member.Id)) {
+		if peer != nil && peer != voter && !peer.ping.GetIsDegraded() && isTrue(peer, peer.getContact(), getReportedContact(voter, member.Id)) {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -161,7 +162,20 @@ func (h *healthState) describeCause(cause Cause, delay time.Duration) string {
 	}
 }
 
+// refreshWriteDuration makes a replica write while a peer is slow and much slower than itself. An idle replica would
+// otherwise count as fast during a stall of a disk that they share.
+func (c *Core) refreshWriteDuration() {
+	minSlowness := max(100, recoveredRatio*c.health.getSlowness())
+	isSlower := func(peer *peerState) bool {
+		return c.isReachable(peer, recentContactTimeout) && peer.ping.GetSlowness() >= minSlowness
+	}
+	if c.leaderID != 0 && c.writer.running == nil && slices.ContainsFunc(c.peers, isSlower) {
+		c.scheduleLazyWrite()
+	}
+}
+
 func (c *Core) updateHealth() {
+	c.refreshWriteDuration()
 	health, ratio := &c.health, uint64(degradedRatio)
 	previousCause := health.degradation.Cause
 	if previousCause != "" {

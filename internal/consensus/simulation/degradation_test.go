@@ -47,7 +47,7 @@ func TestDegradedLeaderNamesItsCauseHandsOverAndReturns(t *testing.T) {
 		"pauses of 0.09 s": {starve(90 * time.Millisecond), core.CauseStarved},
 		"pauses of 0.25 s": {starve(250 * time.Millisecond), core.CauseStarved},
 		"pauses of 0.6 s":  {starve(600 * time.Millisecond), core.CauseStarved},
-		"hung apply":       {func(r *replica, _ *bool) { r.applyDelay = 12 * time.Second }, core.CauseSlowApply},
+		"hung apply":       {func(r *replica, _ *bool) { r.applyDelay = 35 * time.Second }, core.CauseSlowApply},
 		"hung store": {func(r *replica, _ *bool) {
 			r.process.handleInput(func() { r.process.core.ReportStoreProbe("git", 5*time.Second) })
 		}, core.CauseHungStore},
@@ -64,8 +64,13 @@ func TestDegradedLeaderNamesItsCauseHandsOverAndReturns(t *testing.T) {
 						status := b.getStatus()
 						return a.getStatus().Degradation.Cause == test.expectedCause && status.Members[0].IsDegraded && status.Leader != "" && status.Leader != "a"
 					})
-					if w.runUntil(7*time.Second, func() bool { return !a.isDegraded() || b.getStatus().Leader == "a" }) {
+					termCount := len(w.checker.leaders)
+					if w.runUntil(30*time.Second, func() bool { return !a.isDegraded() || b.getStatus().Leader == "a" }) {
 						failRun("a is no longer degraded, or leads, during its fault")
+					}
+					// An election may choose c, which then hands over to b.
+					if electionCount := len(w.checker.leaders) - termCount; electionCount > 1 {
+						failRun("leadership moved %d more times during the fault", electionCount)
 					}
 
 					isActive, a.syncDelay, a.applyDelay = false, 0, 0
@@ -130,6 +135,24 @@ func TestNobodyIsDegradedWithoutAMuchFasterMajority(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Replicas on one machine or storage array stall together, but only a replica that writes notices.
+func TestStallOfASharedDiskDegradesNobody(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		w.getReplica("c").syncDelay = 6 * time.Second
+		w.replicas[0].commitCommands(1)
+		w.runFor(400 * time.Millisecond)
+		for _, r := range w.replicas {
+			r.syncDelay = 5600 * time.Millisecond
+		}
+		w.requireNoDegradation(5 * time.Second)
+		for _, r := range w.replicas {
+			r.syncDelay = 0
+		}
+		w.requireNoDegradation(10 * time.Second)
+	})
 }
 
 func TestDegradedReplicaServesAgainWhenAFasterVoterDies(t *testing.T) {
