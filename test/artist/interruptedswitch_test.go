@@ -18,61 +18,14 @@ func (a artist) killAfterIndexWrite(arguments ...string) {
 	require.Equal(a.t, head, a.GetRevision("HEAD"))
 }
 
-func TestSubmitRefusesASwitchThatWroteTheIndexButNotHead(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		const exportPath = "Tools/export.txt"
-		alice := s.joinWithClone("alice", "a")
-		alice.RunGit("branch", "old")
-		alice.CommitFile(exportPath, "export\n")
-		alice.CommitFile(notes, "newer notes\n")
-		alice.RunGit("rm", readme)
-		alice.edit(harbor, "harbor v1")
-		alice.runCausal("submit", "-m", "Remove the readme")
-		alice.runCausal("lock", harbor)
-		alice.killAfterIndexWrite("switch", "old")
-		alice.WriteFile(harbor, "harbor v2")
-		alice.Run("sh", "-c", command)
-		oldTip := alice.fetchMain()
-
-		alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Light the harbor"))
-
-		alice.runCausal("submit", "-m", "Light the harbor")
-		alice.expectOnlyChangeOnMain(oldTip, harbor)
-		s.expectPushed("main", harbor, "harbor v2")
-	}, "true", "git branch -D old", "git causal status", "git causal lock "+docks)
+// interruptWrite leaves the state of a git-causal command that was killed after it had installed the files of revision.
+func (a artist) interruptWrite(revision string) {
+	a.t.Helper()
+	a.killAfterIndexWrite("switch", "--detach", revision)
+	a.WriteFile(".git/causal-write.unfinished", a.RunGit("rev-parse", revision+"^{tree}")+"\n")
 }
 
-func TestSyncKeepsTheEvidenceOfAnInterruptedSwitch(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.RunGit("branch", "old")
-	alice.CommitFile(notes, "newer notes\n")
-	alice.runCausal("submit")
-	s.join("bob", "b").edit(docks, "docks v1")
-	alice.killAfterIndexWrite("switch", "old")
-	alice.runCausal("lock", "--sync", docks)
-	alice.WriteFile(docks, "docks v2")
-
-	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Light the docks"))
-
-	alice.runCausal("submit", "-m", "Light the docks")
-	s.expectPushed("main", docks, "docks v2")
-	s.expectPushed("main", notes, "newer notes\n")
-}
-
-func TestStagedFilesOfAnInterruptedSwitchAreSubmittedOnceConfirmed(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.CommitFile(notes, "newer notes\n")
-	alice.RunGit("push")
-	alice.killAfterIndexWrite("switch", "--detach", "HEAD~")
-
-	alice.Run("sh", "-c", listCures(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Notes"))[1])
-
-	s.expectPushed("main", notes, seededNotes)
-}
-
-func TestDeliberatelyStagedVersionsOfAnotherCommitNeedNoConfirmation(t *testing.T) {
+func TestVersionsOfAnotherCommitNeedNoConfirmation(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
 		alice := s.joinWithClone("alice", "a")
 		alice.RunGit("branch", "old")
@@ -90,6 +43,8 @@ func TestDeliberatelyStagedVersionsOfAnotherCommitNeedNoConfirmation(t *testing.
 		"git switch -c undo && git revert --no-edit HEAD && git switch main && git cherry-pick --no-commit undo",
 		"git revert --no-edit HEAD && git branch undo && git reset --soft HEAD~",
 		"git revert --no-edit HEAD && git commit --allow-empty -m Empty && git reset --soft HEAD~ && git reset --soft HEAD~",
+		"git checkout old -- "+harbor+" && ! git commit --message=",
+		"git checkout old -- "+harbor+" && git reset",
 		"git checkout old -- "+harbor+" && git stash && git stash pop --index")
 }
 
@@ -143,7 +98,7 @@ func TestConfirmationOfAnInterruptedSwitchKeepsTheSelectionAndOptions(t *testing
 			alice.CommitFile("Source/a.txt", "newer\n")
 			alice.RunGit("push")
 			alice.runCausal("lock", harbor)
-			alice.killAfterIndexWrite("switch", "--detach", "HEAD~")
+			alice.interruptWrite("HEAD~")
 			alice.WriteFile("Source/own.txt", "own\n")
 			alice.WriteFile("other.txt", "other\n")
 			refusal := alice.RunExpectingFailure("interrupted switch", "sh", "-c", "cd Source && git causal submit --keep-locks -m 'My words' "+arguments)
@@ -161,7 +116,6 @@ func TestConfirmationOfAnInterruptedSwitchKeepsTheSelectionAndOptions(t *testing
 func TestAdviceForAnInterruptedSwitchDestroysNoFileOfTheUser(t *testing.T) {
 	t.Parallel()
 	for name, ownPath := range map[string]string{
-		"ignored file at a deleted path":      "local.cfg",
 		"file in a directory that was a file": "build/own.txt",
 		"file that was a directory":           "Tools",
 	} {
@@ -169,10 +123,10 @@ func TestAdviceForAnInterruptedSwitchDestroysNoFileOfTheUser(t *testing.T) {
 			alice := newStudio(t).joinWithClone("alice", "a")
 			alice.CommitFile("build/flags.txt", "flags\n")
 			alice.RunGit("branch", "old")
-			alice.Run("sh", "-c", "rm -r build && mkdir Tools && touch build local.cfg Tools/a.txt && git add --all && git commit -m Build")
-			alice.Run("sh", "-c", "mkdir -p .git/info && echo local.cfg >>.git/info/exclude && git reset --hard")
-			alice.killAfterIndexWrite("switch", "old")
-			if ownPath == "Tools" { // A staged delete below the user's file is no leftover.
+			alice.Run("sh", "-c", "rm -r build && mkdir Tools && touch build Tools/a.txt && git add --all && git commit -m Build")
+			alice.RunGit("reset", "--hard")
+			alice.interruptWrite("old")
+			if ownPath == "Tools" { // A staged delete below the user's file is not listed.
 				alice.RunGit("reset")
 			}
 			alice.WriteFile(ownPath, "uncommitted\n")
@@ -191,8 +145,8 @@ func TestAdviceForAnInterruptedSwitchDestroysNoFileOfTheUser(t *testing.T) {
 func TestAdviceUndoesAnInterruptedSwitchThatChangedModesAndFileTypes(t *testing.T) {
 	t.Parallel()
 	for name, interruptSwitch := range map[string]func(artist){
-		"before the index": func(a artist) { a.killAfterIndexWrite("switch", "old"); a.RunGit("reset") },
-		"after the index":  func(a artist) { a.killAfterIndexWrite("switch", "old") },
+		"before the index": func(a artist) { a.interruptWrite("old"); a.RunGit("reset") },
+		"after the index":  func(a artist) { a.interruptWrite("old") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			alice := newStudio(t).joinWithClone("alice", "a")
@@ -223,4 +177,47 @@ func TestPlainEditsDownloadNoOlderTree(t *testing.T) {
 
 		require.NotContains(alice.t, alice.RunGit("-C", ".git/treeless", "cat-file", "--batch-all-objects", "--batch-check"), olderTree)
 	}, "true", "git add --all")
+}
+
+func TestInterruptedSwitchPublishesNoAssetOfAnotherBranch(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, command string) {
+		s := addPropsBranch(studio)
+		s.bob.RunGit("fetch", "origin", "props")
+		s.bob.killAfterIndexWrite("switch", "--detach", "FETCH_HEAD")
+		s.bob.WriteFile(notes, "bob's notes")
+
+		s.bob.runCure(s.bob.RunExpectingFailure(unchosenAdvice, "sh", "-c", command))
+
+		require.Equal(s.bob.t, s.mainTip, s.getTip("main"))
+		s.bob.runCausal("submit")
+		s.bob.expectOnlyChangeOnMain(s.mainTip, notes)
+	}, "git add --all && git causal submit -m Notes", "git reset && git causal submit -m Notes")
+}
+
+func TestSidecarThatAnotherBranchHasAtTheNewPathIsTheUsersMove(t *testing.T) {
+	s, alice, _ := joinWithSettings(t)
+	alice.RunGit("branch", "earlier")
+	alice.moveWithSidecar(harbor, bay)
+	alice.runCausal("submit", "-m", "Move the harbor")
+	alice.runCausal("lock", bay)
+	alice.Run("mv", bay, harbor)
+	alice.Run("mv", bayMeta, harborMeta)
+	alice.WriteFile(harbor, "harbor v2")
+
+	require.NotContains(t, alice.runCausal("status"), "git restore")
+	alice.runCausal("submit", "-m", "Move it back")
+
+	s.expectPushed("main", harbor, "harbor v2")
+}
+
+func TestAdviceForAnInterruptedWriteKeepsAnIgnoredFileAtADeletedPath(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.Run("sh", "-c", "touch local.cfg a.txt && git add --all && git commit -m Add && mkdir -p .git/info && echo local.cfg >>.git/info/exclude")
+	alice.interruptWrite("HEAD~")
+	alice.WriteFile("local.cfg", "uncommitted\n")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
+
+	alice.expectFile("local.cfg", "uncommitted\n")
+	require.FileExists(t, alice.GetPath("a.txt"))
 }

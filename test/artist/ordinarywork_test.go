@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestAbortOfAResetCherryPickKeepsAnUnrelatedCommit(t *testing.T) {
@@ -186,21 +184,4 @@ func TestPushOfAnAssetFromTheGitDirectoryUploadsIt(t *testing.T) {
 	bob.RunGit("-C", ".git", "push")
 
 	s.expectPushed("main", harbor, "harbor v1")
-}
-
-func TestKnownIssueStockSquashWithANewMessageCountsAsAnotherBranchsCarry(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
-	alice.RunGit("switch", "-c", "props")
-	alice.edit(harbor, "finished")
-	bob.RunGit("switch", "-c", "side")
-	bob.runCausal("lock", "--sync", harbor)
-	bob.Run("sh", "-c", "git switch main && git fetch origin props && git merge --squash FETCH_HEAD && git commit -m Props")
-
-	output, err := bob.TryRun("git", "causal", "submit")
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "that you have not edited")
-	bob.Run("sh", "-c", listCures(output)[1])
-	s.expectPushed("main", harbor, "finished")
 }

@@ -215,35 +215,13 @@ func TestFilesOfAKilledWriteAreNotSubmitted(t *testing.T) {
 				bob.expectChanges("?? other.txt")
 				return
 			}
+			bob.WriteFile(docks, "saved after the refusal")
 			bob.runCure(refusal)
+			require.Contains(t, bob.RunGit("cat-file", "--filters", "stash:"+docks), "saved after the refusal")
 			bob.runCausal("submit", "-m", "Change another file")
 			alice.expectOnlyChangeOnMain(oldTip, "other.txt")
 		})
 	}
-}
-
-func TestFilesOfAnInterruptedStockSwitchAreNotSubmitted(t *testing.T) {
-	studio := newStudio(t)
-	alice := studio.join("alice", "a")
-	alice.RunGit("switch", "-c", "props")
-	alice.WriteFile("Audio/second.txt", "second")
-	alice.WriteFile("Audio/third.txt", "third")
-	alice.pushManyChanges()
-	alice.RunGit("switch", "main")
-	oldTip := alice.fetchMain()
-	_, err := alice.TryRun("sh", "-c", "trap '' XFSZ; ulimit -f 32; git read-tree -m -u main props")
-	require.Error(t, err)
-	alice.expectFile(docks, "docks v1")
-	require.Contains(t, alice.expectRefusal(exitLocalEdits, "merge", "props"), "An interrupted switch")
-	require.Less(t, len(alice.ReadFile(harbor)), len(largeHarbor))
-	alice.WriteFile("other.txt", "other")
-
-	require.Contains(t, alice.runCausal("status", notes), "NOT safe")
-	alice.enter("Props").runCure(alice.enter("Props").expectRefusal(exitLocalEdits, "submit", "-m", "Change another file"))
-
-	alice.expectChanges("?? other.txt")
-	alice.runCausal("submit", "-m", "Change another file")
-	alice.expectOnlyChangeOnMain(oldTip, "other.txt")
 }
 
 func TestDeleteIsSubmittedOnceItIsNamedOrConfirmed(t *testing.T) {

@@ -76,7 +76,7 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 	if c.needsAdmin() {
 		return expectation{}
 	}
-	if reason := c.explainLanding(); reason != "" {
+	if reason := c.explainLanding(command); reason != "" {
 		return expectation{reason: reason}
 	}
 	return c.expectPublication(command)
@@ -286,12 +286,15 @@ func (c harmlessChecker) expectMerge(branch string) expectation {
 	}
 }
 
-// explainLanding accepts one commit on the server's tip that only carries.
-func (c harmlessChecker) explainLanding() string {
+// explainLanding accepts one commit on the server's tip that only carries. Only a submit knows that the user chose a merge.
+func (c harmlessChecker) explainLanding(command string) string {
 	if len(c.unpushed) != 1 || c.base != c.getTip() || c.hasChanges(c.actor) || !c.isHistorySimple() {
 		return ""
 	}
 	made := c.unpushed[0]
+	if c.mayNeedLand() && (!c.harmlessMerges[made.id] || ownPushPattern.MatchString(command)) {
+		return ""
+	}
 	if c.harmlessMerges[made.id] {
 		return "the only unpushed commit is git-causal's merge of pushed work"
 	}

@@ -36,9 +36,9 @@ type commit struct {
 	id      string
 	parents []string
 	subject string
-	// isCarry reports a Causal-Carry trailer.
-	isCarry bool
-	files   snapshot
+	// isCarry reports a Causal-Carry trailer, and isSync a Causal-Sync trailer.
+	isCarry, isSync bool
+	files           snapshot
 }
 
 func (c *commit) String() string { return fmt.Sprintf("commit %.8s %q", c.id, c.subject) }
@@ -56,8 +56,9 @@ type serverLock struct {
 // link is a link of a chain.
 type link struct {
 	version
-	revision string
-	isVoid   bool
+	// author is empty for a base link.
+	revision, author string
+	isVoid           bool
 	// movedTo are the paths to which the server says that the file moved at this link.
 	movedTo []string
 }
@@ -126,6 +127,7 @@ func (o *observer) readCommit(id string) *commit {
 	}
 	header, message, _ := strings.Cut(string(o.readObject(id)), "\n\n")
 	read := &commit{id: id, files: snapshot{}, isCarry: strings.Contains(message, "\nCausal-Carry")}
+	read.isSync = strings.Contains(message, "\nCausal-Sync: ")
 	read.subject, _, _ = strings.Cut(message, "\n")
 	for line := range strings.Lines(header) {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name {
@@ -245,9 +247,9 @@ func (o *observer) listScopes() []string {
 // readChain returns a file's links from link 0 on, or nothing if the file has no record.
 func (o *observer) readChain(scope, path string) []link {
 	type serverLink struct {
-		Content, Revision string
-		Void              bool
-		Move              struct{ To []string }
+		Content, Revision, Author string
+		Void                      bool
+		Move                      struct{ To []string }
 	}
 	var reply struct {
 		Links []serverLink
@@ -259,7 +261,7 @@ func (o *observer) readChain(scope, path string) []link {
 	}
 	var links []link
 	for _, listed := range slices.Insert(reply.Links, 0, *reply.Base) {
-		parsed := link{revision: listed.Revision, isVoid: listed.Void, movedTo: listed.Move.To}
+		parsed := link{revision: listed.Revision, author: listed.Author, isVoid: listed.Void, movedTo: listed.Move.To}
 		if listed.Content != "" {
 			parsed.version = o.contents.parseBlob(path, string(o.readObject(listed.Content)))
 		}

@@ -25,7 +25,8 @@ type linkKey struct {
 
 // oracle checks invariants 1 to 3 after each command, and has publications check the second half of invariant 5.
 type oracle struct {
-	world *world
+	takenVersions map[takenVersion]bool
+	world         *world
 	// assetsByPath has every asset that a working tree ever had at a path.
 	assetsByPath map[string]set
 	consents     consentLog
@@ -48,7 +49,8 @@ type oracle struct {
 
 func newOracle(w *world) *oracle {
 	created := &oracle{
-		world: w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}, set{}},
+		takenVersions: map[takenVersion]bool{},
+		world:         w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}, set{}},
 		knownCommits: set{}, publishedCommits: set{}, abandonedEdits: set{}, voidLinks: map[linkKey]bool{},
 		removedEdits: map[string]set{}, corruptDigests: set{},
 	}
@@ -126,6 +128,9 @@ func (o *oracle) checkTransition(change transition) {
 	for _, file := range change.actor.state.files {
 		o.corruptDigests[file.digest] = file.isCorrupt
 	}
+	o.recordTakenVersions(change)
+	o.checkTrunkGains(change, trunkBranch)
+	o.checkTrunkGains(change, releaseBranch)
 	o.publications.checkTransition(change)
 	o.recordCommits(change.actor)
 }

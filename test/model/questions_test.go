@@ -56,10 +56,6 @@ func (c *workingCopy) runConfirmingChanges(command string, environment ...string
 		if finished.exitCode == 0 || match[1] != confirmChangesLabel {
 			continue
 		}
-		// Staging confirms no staged change, so the advice is the same submit with more paths.
-		if strings.HasPrefix(match[2], finished.failedCommand+" ") && c.hasSwitchedWithIndexOfCommit() {
-			return c.run(match[2], environment...), ""
-		}
 		if needless := c.checkConfirmation(match[2]); needless != "" {
 			return finished, needless
 		}
@@ -69,15 +65,7 @@ func (c *workingCopy) runConfirmingChanges(command string, environment ...string
 	return finished, ""
 }
 
-// hasSwitchedWithIndexOfCommit reports whether a switch was the last move of HEAD, and has kept staged changes, such as
-// those of "git merge --squash", that give the index another commit's tree. An interrupted pull leaves the same state.
-func (c *workingCopy) hasSwitchedWithIndexOfCommit() bool {
-	indexTree := c.mustRun("git write-tree")
-	return strings.HasPrefix(c.mustRun("git reflog -1 --format=%gs"), "checkout: ") &&
-		indexTree != c.mustRun("git rev-parse 'HEAD^{tree}'") && strings.Contains(c.mustRun("git log --all --format=%T"), indexTree)
-}
-
-// checkConfirmation returns "" if each path that command stages is in ownChanges, and is absent or has a commit's version.
+// checkConfirmation returns "" if each path that command stages is in ownChanges, and is absent.
 func (c *workingCopy) checkConfirmation(command string) (needless string) {
 	if match := pathspecFilePattern.FindStringSubmatch(command); match != nil {
 		command = readOptionalFile(match[1])
@@ -89,13 +77,8 @@ func (c *workingCopy) checkConfirmation(command string) (needless string) {
 	for _, match := range matches {
 		path := match[1]
 		digest, isOwn := c.ownChanges[path]
-		isAttributes := path == attributesPath // Snapshots omit that file.
-		if !isAttributes && (!isOwn || digest != c.state.files[path].digest) {
-			return "to confirm a change of " + path + " that no user, restore or stock command made"
-		}
-		search := "git log --all -1 -m --no-renames --no-patch --format=%H --find-object=$(git hash-object -- " + path + ")"
-		if (digest != "" || isAttributes) && c.mustRun(search) == "" {
-			return "to confirm an edit of " + path + " that no commit has"
+		if !isOwn || digest != "" || c.state.files[path].digest != "" {
+			return "to confirm a change of " + path + " that is no delete by a user, a restore or a stock command"
 		}
 	}
 	return ""

@@ -63,4 +63,6 @@ var (
 	ruleCarriedUnneeded = rule{"carried-unneeded", 5}
 	// rulePublishedUnasked: a submit published a carried file that the user's changes do not need.
 	rulePublishedUnasked = rule{"published-unasked", 5}
+	// ruleLandedUnchosen: a trunk gained an unlanded edit without its revision, a later edit or a choice.
+	ruleLandedUnchosen = rule{"landed-unchosen", 5}
 )

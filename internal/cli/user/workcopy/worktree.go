@@ -26,14 +26,11 @@ type Change struct {
 	// IsMissing reports a tracked file that is not on disk, with nothing staged.
 	IsMissing bool
 
-	// IsUntracked reports a file that is not in the index.
-	IsUntracked bool
 	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree.
 	IsFlagged bool
 	// isUnstaged reports a file that differs from the index.
-	isUnstaged     bool
-	isUnmerged     bool
-	isStagedDelete bool
+	isUnstaged bool
+	isUnmerged bool
 }
 
 // ListChanges returns the uncommitted changes, including untracked files.
@@ -57,9 +54,8 @@ func readStatus(ctx context.Context, git gitcli.Runner, untrackedMode string) ([
 		// A record is "XY path": X is the state of the index and Y that of the file.
 		state := record[:2]
 		changes = append(changes, Change{
-			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D", IsUntracked: state == "??",
+			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D",
 			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
-			isStagedDelete: state[0] == 'D',
 		})
 	}
 	return changes, err

@@ -62,9 +62,6 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if err := c.recordInterruptedCheckout(ctx); err != nil {
-		return err
-	}
 	index, err := c.copyIndex(directory)
 	if err != nil {
 		return err
@@ -86,7 +83,7 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	if err := c.installWrite(ctx, write, index, &installer, files); err != nil {
 		return err
 	}
-	if c.invalidateCachedRoot(ctx, write.newHead); len(installer.installed) == 0 {
+	if len(installer.installed) == 0 {
 		return nil
 	}
 	// Adding or removing a link changes the ctime, and commands such as "git reset --merge" then take the file for
@@ -198,6 +195,6 @@ func (c *Copy) runCheckoutHook(ctx context.Context, oldHead oid.ID) error {
 
 // HasUnfinishedWrite reports whether a killed command may have left files of its write.
 func (c *Copy) HasUnfinishedWrite() bool {
-	trees, _ := c.readUnfinishedWrites() // ListLeftovers reports an unreadable record.
+	trees, _ := c.readUnfinishedWrites() // ListUnconfirmedChanges reports an unreadable record.
 	return len(trees) > 0
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -16,22 +17,22 @@ import (
 // maxCommandPaths is the number of paths up to which a printed command names each.
 const maxCommandPaths = 5
 
-// listUnchosenChanges returns the changes that an unfinished checkout may have made, other than those that isNamed accepts.
+// listUnchosenChanges returns the result of ListUnconfirmedChanges, other than those that isNamed accepts.
 // The user has also chosen a delete that is half of a move of theirs, and the sidecar of a file that they have changed.
 func (s *Session) listUnchosenChanges(
 	ctx context.Context, changes []workcopy.Change, isNamed func(path string) bool,
 ) ([]workcopy.Change, error) {
-	leftovers, err := s.workingCopy.ListLeftovers(ctx, changes)
-	leftovers = slices.DeleteFunc(leftovers, func(change workcopy.Change) bool { return isNamed(change.Path) })
-	if err != nil || !slices.ContainsFunc(leftovers, func(change workcopy.Change) bool { return change.IsMissing }) {
-		return leftovers, err
+	unconfirmed, err := s.workingCopy.ListUnconfirmedChanges(ctx, changes)
+	unconfirmed = slices.DeleteFunc(unconfirmed, func(change workcopy.Change) bool { return isNamed(change.Path) })
+	if err != nil || !slices.ContainsFunc(unconfirmed, func(change workcopy.Change) bool { return change.IsMissing }) {
+		return unconfirmed, err
 	}
-	isLeftover := workcopy.MatchFiles(mapSlice(leftovers, getChangedPath))
-	chosenPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), isLeftover)
+	isUnconfirmed := workcopy.MatchFiles(mapSlice(unconfirmed, getChangedPath))
+	chosenPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), isUnconfirmed)
 	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
 	isMoved := workcopy.MatchFiles(moves.ListConnected(workcopy.MatchFiles(chosenPaths)))
 	isDeleted := workcopy.MatchFiles(slices.DeleteFunc(chosenPaths, s.workingCopy.IsOnDisk))
-	return slices.DeleteFunc(leftovers, func(change workcopy.Change) bool {
+	return slices.DeleteFunc(unconfirmed, func(change workcopy.Change) bool {
 		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
 		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
 	}), err
@@ -81,17 +82,16 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitComma
 	if err != nil {
 		return nil, err
 	}
-	var untracked []string
-	for _, change := range changes {
-		if change.IsUntracked {
-			untracked = append(untracked, change.Path)
-		}
-	}
+	// Only a missing file is restored. The stash saves each other one before it puts back the version of HEAD.
 	paths := mapSlice(changes, getChangedPath)
-	undoCommand := "git restore --staged --worktree " + s.formatPathspecs(removeNestedPaths(paths))
-	if len(untracked) > 0 {
-		undoCommand = "git add --sparse " + s.formatPathspecs(untracked) + " && " + undoCommand
+	var undoCommands []string
+	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !s.workingCopy.IsOnDisk(path) }); len(present) > 0 {
+		undoCommands = append(undoCommands, "git stash push --include-untracked "+s.formatPathspecs(removeNestedPaths(present)))
 	}
+	if missing := slices.DeleteFunc(slices.Clone(paths), s.workingCopy.IsOnDisk); len(missing) > 0 {
+		undoCommands = append(undoCommands, "git restore --staged --worktree "+s.formatPathspecs(removeNestedPaths(missing)))
+	}
+	undoCommand := strings.Join(undoCommands, " && ")
 	undoAdvice := "Get this branch's files back:  " + undoCommand
 	if len(obstacles) > 0 {
 		undoAdvice = "This branch's files would replace " + describePaths(obstacles) +
@@ -99,13 +99,13 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitComma
 	}
 	confirmCommand := "git add --sparse " + s.formatPathspecs(paths)
 	// Staging confirms nothing that the interrupted command may have staged itself.
-	if s.workingCopy.HasUnfinishedWrite() || slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsStaged }) {
+	if s.workingCopy.HasUnfinishedWrite() {
 		confirmCommand = cmp.Or(submitCommand,
 			`git causal submit -m "Describe the change" `+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...))
 	}
 	return []string{
 		"An interrupted switch, pull or update can leave changes such as those to " + describePaths(paths) +
-			": a file is missing, or has another commit's version.",
+			". If that happened, read git status too, since Git does not record which other files it replaced.",
 		undoAdvice,
 		"Or, if you made these changes on purpose, confirm them:  " + confirmCommand,
 	}, nil

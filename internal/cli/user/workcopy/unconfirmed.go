@@ -1,0 +1,124 @@
+package workcopy
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListUnconfirmedChanges returns those of changes that a killed applyWrite has installed, as its record shows, and the
+// unstaged deletes. Stock Git keeps no record of an interrupted checkout, which removes files before it writes any.
+func (c *Copy) ListUnconfirmedChanges(ctx context.Context, changes []Change) ([]Change, error) {
+	changes = slices.DeleteFunc(slices.Clone(changes), func(change Change) bool { return change.isUnmerged || change.IsFlagged })
+	isWritten, err := c.findUnfinishedWrites(ctx, changes)
+	return slices.DeleteFunc(changes, func(change Change) bool { return !change.IsMissing && !isWritten[change.Path] }), err
+}
+
+// findUnfinishedWrites returns the paths of changes that have an unfinished write's version. If none has, it forgets those writes.
+func (c *Copy) findUnfinishedWrites(ctx context.Context, changes []Change) (map[string]bool, error) {
+	isWritten := map[string]bool{}
+	if trees, err := c.readUnfinishedWrites(); len(trees) == 0 {
+		return isWritten, err
+	}
+	writeLock := c.newWriteLock()
+	if _, err := writeLock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		return nil, err
+	}
+	defer writeLock.Close()
+	trees, err := c.readUnfinishedWrites()
+	if err != nil {
+		return nil, err
+	}
+	isLocal, err := c.findLocalObjects(ctx, trees, "--objects", "--filter=tree:0")
+	if err != nil {
+		return nil, err
+	}
+	trees = slices.DeleteFunc(trees, func(tree oid.ID) bool { return !isLocal[tree] })
+	working, err := c.ReadWorkingFiles(ctx, listChangedPaths(changes, func(Change) bool { return true }), false)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range working {
+		for _, tree := range trees {
+			written, err := c.LookUpInTree(tree, file.Path)
+			if err != nil {
+				return nil, err
+			}
+			if written.ID == file.ID {
+				isWritten[file.Path] = true
+			}
+		}
+	}
+	if len(isWritten) > 0 {
+		return isWritten, nil
+	}
+	return isWritten, c.storeUnfinishedWrites(nil)
+}
+
+// selectLocalBlobs returns those of files whose blobs are in the clone, and the LFS pointers among them by blob.
+func (c *Copy) selectLocalBlobs(ctx context.Context, files []File) ([]File, map[oid.ID]lfspointer.Pointer, error) {
+	blobs := make([]oid.ID, len(files))
+	for index, file := range files {
+		blobs[index] = file.ID
+	}
+	isLocal, err := c.findLocalObjects(ctx, blobs, "--objects")
+	if err != nil {
+		return nil, nil, err
+	}
+	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return !isLocal[file.ID] })
+	pointerFiles, err := c.SelectPointerFiles(ctx, files)
+	pointers := map[oid.ID]lfspointer.Pointer{}
+	for _, file := range pointerFiles {
+		pointers[file.ID] = file.Pointer
+	}
+	return files, pointers, err
+}
+
+// StorePathspecs writes paths to a file for the Git options --pathspec-from-file and --pathspec-file-nul, and returns its path.
+func (c *Copy) StorePathspecs(paths []string) (string, error) {
+	content := ":(top,literal)" + strings.Join(paths, "\x00:(top,literal)") + "\x00"
+	directory := filepath.Join(c.gitDirectory, "causal-pathspecs")
+	path := filepath.Join(directory, fmt.Sprintf("%.6x", sha256.Sum256([]byte(content))))
+	return filepath.ToSlash(path), errors.Join(os.MkdirAll(directory, 0o777), maybe.WriteFile(path, []byte(content), 0o666))
+}
+
+// ListRestoreObstacles returns the user's files that "git restore" of changes would destroy:
+// one in a directory that a file would replace, and one that a directory would replace.
+func (c *Copy) ListRestoreObstacles(changes []Change) ([]string, error) {
+	isListed := map[string]bool{}
+	for _, change := range changes {
+		isListed[change.Path] = true
+	}
+	var obstacles []string
+	for _, change := range changes {
+		if parent := c.GetWorktree().FindNonDirectoryParent(change.Path); parent != "" {
+			obstacles = append(obstacles, parent)
+		}
+		if _, err := c.GetWorktree().Lstat(change.Path); err != nil {
+			continue
+		}
+		root := c.GetAbsolutePath(change.Path)
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				obstacles = append(obstacles, change.Path+filepath.ToSlash(strings.TrimPrefix(path, root)))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	obstacles = slices.DeleteFunc(obstacles, func(path string) bool { return isListed[path] })
+	return slices.Compact(slices.Sorted(slices.Values(obstacles))), nil
+}
