@@ -378,7 +378,7 @@ func TestSidecarOfAnAssetThatAnotherScopeMovedNeedsAChoiceAndHasNoMarkers(t *tes
 }
 
 func TestMergeOfManyMovedSidecarsStartsNoProcessPerSidecar(t *testing.T) {
-	const assetCount = 60
+	const assetCount = 150
 	s, alice, bob := joinWithSettings(t)
 	writeSidecars := func(user artist, directory string, size int) {
 		for index := range assetCount {
@@ -401,7 +401,7 @@ func TestMergeOfManyMovedSidecarsStartsNoProcessPerSidecar(t *testing.T) {
 	trace := bob.withEnvironment("GIT_TRACE=" + bob.GetPath(".git/trace"))
 	trace.runCausal("merge", "props")
 
-	require.Less(t, strings.Count(bob.ReadFile(".git/trace"), "built-in: git merge-file"), 1)
+	require.Less(t, strings.Count(bob.ReadFile(".git/trace"), "built-in: git "), assetCount)
 	bob.runCausal("submit")
 	s.expectPushed("main", "New/0.umap.import", alice.ReadFile("New/0.umap.import"))
 }
