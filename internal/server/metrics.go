@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/buildinfo"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer/wan"
 	"causal.example/causal/internal/server/httpapi"
@@ -84,6 +85,7 @@ func (m *metrics) registerReplica(r *replica, handler *httpapi.Handler) {
 				samples.writeLink(member.Name, r.network.GetLinkStatistics(member.Name))
 			}
 		}
+		samples.writeLabeledGauge("causal_build_info", "Always 1.", "version", buildinfo.GetVersion(), 1)
 		samples.writeObjects(r.objects.GetStatistics())
 		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(handler.CountWatchers()))
 		samples.writeCounter("causal_quota_refusals_total", "Requests refused for their user's request rate or watches.", handler.CountQuotaRefusals())
@@ -95,10 +97,8 @@ func (m *metrics) registerReplica(r *replica, handler *httpapi.Handler) {
 		_ = r.store.Read(func(view *state.View) error {
 			samples.writeGauge("causal_locks", "Live locks in all repositories.", float64(view.CountLocks()))
 			samples.writeCounter("causal_commands_total", "Commands that the cluster has accepted.", view.GetSequence())
-			for _, usage := range handler.ListQuotaUsages(view) {
-				if share := usage.GetHighestShare(); share >= 0.5 {
-					samples.writeLabeledGauge("causal_user_quota_ratio", "Highest share of a quota that the user takes, if it is at least half.", "user", usage.User, share)
-				}
+			if usages := handler.ListQuotaUsages(view); len(usages) > 0 {
+				samples.writeGauge("causal_highest_quota_ratio", "Highest share of a quota that any user takes.", usages[0].GetHighestShare())
 			}
 			return nil
 		})

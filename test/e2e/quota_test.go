@@ -99,7 +99,7 @@ func TestClusterAboveALockQuotaRestartsAndReleases(t *testing.T) {
 	for _, replica := range cluster.Replicas {
 		_, err = repository.NewClient("script", replica.Name).Lock(t.Context(), newLockRequest(20_000, 1))
 		require.ErrorContains(t, err, "script holds 20000 locks")
-		require.InDelta(t, 200, cluster.ReadMetric(replica.Name, `causal_user_quota_ratio{user="script"}`), 0)
+		require.InDelta(t, 200, cluster.ReadMetric(replica.Name, "causal_highest_quota_ratio"), 0)
 	}
 	require.Contains(t, admin.Run("causald", "user", "offboard", "script"), "Locks released: 20000")
 	require.Regexp(t, `(?m)^script +0% +0/`, admin.Run("causald", "user", "usage"))
