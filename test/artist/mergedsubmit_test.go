@@ -36,8 +36,9 @@ func TestSubmitKeepsItsSignedCommitAsTheSecondParentOfAMerge(t *testing.T) {
 		bob.RunGit("commit", "--all", "--message", "Change the notes", "--message", "A body", "--author", "Dana <dana@example.com>")
 		submitted := bob.GetRevision("HEAD")
 
-		bob.runCausal("submit")
+		output := bob.runCausal("submit")
 
+		require.Equal(s.t, otherPath != notes, strings.Contains(output, "is not signed"))
 		require.Equal(s.t, bob.GetRevision("origin/main"), bob.GetRevision("HEAD"))
 		require.Equal(s.t, oldTip+" "+submitted+" Dana Change the notes", bob.RunGit("log", "-1", "--format=%P %an %B"))
 		require.True(s.t, bob.isSigned(submitted))

@@ -172,6 +172,9 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
+		if isEnabled, _ := s.workingCopy.IsSigningEnabled(ctx); isEnabled { // The push has landed, so an error only omits the notice.
+			s.notifyInfo(fmt.Sprintf("Your commits keep their signatures. The server's merge %.12s is not signed.", revision))
+		}
 		if _, err := s.fetchTip(ctx, branch.Name, revision.String()); err != nil {
 			return revision, explainFailedUpdate(revision, err)
 		}

@@ -44,7 +44,7 @@ func (c *Copy) createTemporaryCommit(ctx context.Context, tree oid.ID, message s
 // commitTree runs "git commit-tree", which by itself ignores commit.gpgsign. The input of git is the message.
 func (c *Copy) commitTree(ctx context.Context, git gitcli.Runner, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
 	arguments := listCommitTreeArguments(tree, parents)
-	switch isEnabled, err := c.isSigningEnabled(ctx); {
+	switch isEnabled, err := c.IsSigningEnabled(ctx); {
 	case err != nil:
 		return oid.Zero, err
 	case isEnabled:
@@ -61,8 +61,8 @@ func listCommitTreeArguments(tree oid.ID, parents []oid.ID) []string {
 	return arguments
 }
 
-// isSigningEnabled returns commit.gpgsign. It starts no process if that is unset.
-func (c *Copy) isSigningEnabled(ctx context.Context) (bool, error) {
+// IsSigningEnabled returns commit.gpgsign. It starts no process if that is unset.
+func (c *Copy) IsSigningEnabled(ctx context.Context) (bool, error) {
 	if c.Config.Get("commit.gpgsign") == "" {
 		return false, nil
 	}
@@ -100,7 +100,7 @@ func (c *Copy) CommitResolution(
 // CopyCommit stores a commit with the author and message of original. If commit.gpgsign is set, it is
 // signed, and its committer is the current user, whose identity selects the key.
 func (c *Copy) CopyCommit(ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
-	switch isEnabled, err := c.isSigningEnabled(ctx); {
+	switch isEnabled, err := c.IsSigningEnabled(ctx); {
 	case err != nil:
 		return oid.Zero, err
 	case !isEnabled:
