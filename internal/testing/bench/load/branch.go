@@ -115,18 +115,18 @@ func (d *Driver) ReturnBranch(branch *Branch) { d.idleBranches <- branch }
 func (d *Driver) GetMain() *Branch { return d.workingBranches[0] }
 
 // PushCommit fast-forwards branch to commit, retrying until the server decides.
-func (d *Driver) PushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte) error {
-	return d.pushCommit(office, user, branch, commit, pack, nil)
+func (d *Driver) PushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte, options ...string) error {
+	return d.pushCommit(office, user, branch, commit, pack, nil, options...)
 }
 
 // pushCommit calls prepareRetry, if it is set, before each attempt but the first.
-func (d *Driver) pushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte, prepareRetry func(office int) error) error {
+func (d *Driver) pushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte, prepareRetry func(office int) error, options ...string) error {
 	branch.mutex.Lock()
 	command := gitproto.Command{Old: branch.tip.ID, New: commit.ID}
 	branch.revisions = append(branch.revisions, commit.ID)
 	branch.mutex.Unlock()
 
-	if err := d.pushRef(office, user, branch.Name, command, pack, nil, prepareRetry); err != nil {
+	if err := d.pushRef(office, user, branch.Name, command, pack, options, prepareRetry); err != nil {
 		return err
 	}
 	branch.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/testing/bench/record"
 	"causal.example/causal/internal/testing/bench/repogen"
 )
@@ -109,16 +110,17 @@ func (s *Session) carryHead(branch *Branch, missingRevision string) error {
 	}
 	pack := repogen.Pack{IsUnlimitedDepth: true}
 	commit := NewCommit(&pack, s.User, []repogen.Edit{{Path: s.File.Path, Blob: edit.Blob}}, branch.GetTip())
-	return s.pushTimed(kindCarry, branch, commit, pack.Encode())
+	// On a trunk, the carry publishes another user's edit before the own one that follows it.
+	return s.pushTimed(kindCarry, branch, commit, pack.Encode(), api.PushOptionLand)
 }
 
 // pushTimed reads the ref advertisement and pushes commit. The time of the POST counts toward kind.
-func (s *Session) pushTimed(kind kind, branch *Branch, commit Commit, pack [][]byte) error {
+func (s *Session) pushTimed(kind kind, branch *Branch, commit Commit, pack [][]byte, options ...string) error {
 	if err := s.advertiseRefs(); err != nil {
 		return err
 	}
 	sent := s.driver.Record.GetTime()
-	if err := s.driver.PushCommit(s.Office, s.User, branch, commit, pack); err != nil {
+	if err := s.driver.PushCommit(s.Office, s.User, branch, commit, pack, options...); err != nil {
 		return err
 	}
 	s.metrics.addDuration(kind, s.Office, s.driver.Record.GetTime()-sent)
