@@ -47,7 +47,7 @@ func TestRevertOfACherryPickedAssetLands(t *testing.T) {
 		alice.RunGit("push", "origin", "HEAD:refs/heads/review")
 		expectedNotes := strings.Replace(seededNotes, "seven", "bob", 1)
 		bob.CommitFile(notes, expectedNotes)
-		bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
+		bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push -o land")
 		alice.RunGit("restore", "--source", "HEAD~", harbor, notes)
 		alice.RunGit("commit", "--all", "--message", "Keep only the fix")
 

@@ -204,17 +204,15 @@ func (w *submitWalk) readBranch() fileContents {
 	return actual
 }
 
-// computeSubmitResult gives each file of alice's unlanded changes her final version. If she
-// only changed and restored it, the branch's stays, as in Git.
-func (w *submitWalk) computeSubmitResult() fileContents {
-	unlanded, kept := w.changes[w.landedCount:], fileContents{}
-	result := w.branchFiles.applyChanges(unlanded...)
-	for path, line := range w.getUnlandedBase() {
-		if result[path] == line {
-			kept[path] = w.branchFiles[path]
-		}
+// mergeChanges returns files with the net result of w.changes[start:end]. A file that those only change and restore stays, as in Git.
+func (w *submitWalk) mergeChanges(files fileContents, start, end int) fileContents {
+	base, final := fileContents{}, fileContents{}
+	for index := start; index < end; index++ {
+		maps.Copy(final, w.changes[index])
+		maps.Copy(base, w.previousLines[start+end-1-index])
 	}
-	return result.applyChanges(kept)
+	maps.DeleteFunc(final, func(path, line string) bool { return line == base[path] })
+	return files.applyChanges(final)
 }
 
 // hasConflict reports whether the branch and alice's unlanded changes give a file two new versions.
@@ -233,7 +231,7 @@ func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAck
 	w.logStep(arguments, output)
 	if err == nil {
 		require.False(w.alice.t, w.hasConflict(), "%s: a submit that overwrites bob's change was accepted: %s", w.branch, w.steps)
-		w.branchFiles = w.computeSubmitResult()
+		w.branchFiles = w.mergeChanges(w.branchFiles, w.landedCount, len(w.changes))
 		w.revertibleLines = w.getUnlandedBase()
 		w.landedCount = len(w.changes)
 	}
@@ -341,9 +339,10 @@ func TestRandomReplaysLeaveTheContentThatUsersSentOrDiverge(t *testing.T) {
 
 	for index, w := range walks {
 		// After a diverged push, the same user's later ones diverge too.
-		results := []fileContents{w.branchFiles}
+		results, start := []fileContents{w.branchFiles}, w.landedCount
 		for _, count := range acknowledgedCounts[index] {
-			results = append(results, w.branchFiles.applyChanges(w.changes[w.landedCount:max(w.landedCount, count)]...))
+			end := max(start, count)
+			results, start = append(results, w.mergeChanges(results[len(results)-1], start, end)), end
 		}
 		if !slices.ContainsFunc(divergedRefs, func(ref api.DivergedRef) bool { return ref.Branch == w.branch }) {
 			require.Equal(t, results[len(results)-1], w.readBranch(), "%s: %s", w.branch, w.steps)

@@ -68,7 +68,7 @@ func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
 // refuseRewrittenSubmit is refuseRewrittenBranch for the commits of a submit by stock Git, which moves no remote-tracking ref.
 func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit, tip oid.ID, options SubmitOptions) error {
 	dropped, err := s.workingCopy.FindDroppedCommits(ctx, tip)
-	if err != nil || dropped.Tip.IsZero() || dropped.IsReset {
+	if err != nil || dropped.Tip.IsZero() {
 		return err
 	}
 	return s.refuseDroppedCommit(ctx, branch, dropped.Tip, commit, options)
