@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -205,25 +206,12 @@ func (c *Client) sendOnce(
 
 // failOver calls attempt for one replica after another until it succeeds or
 // gets a final refusal. Otherwise it returns the most significant failure.
-// A degraded replica gets a second attempt, without hasFallback, after all others have failed.
 func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string, hasFallback bool) error) error {
 	start := time.Now()
-	replicaCount := int64(len(c.config.ReplicaURLs))
 	var failure error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		firstIndex := c.preferredIndex.Load()
 		timeout, roundDelay := c.config.RetryTimeout, delay
-		var degradedIndexes []int64
-		for offset := int64(0); offset < replicaCount+int64(len(degradedIndexes)); offset++ {
-			index, hasFallback := (firstIndex+offset)%replicaCount, replicaCount > 1 && offset < replicaCount
-			if offset >= replicaCount {
-				index = degradedIndexes[offset-replicaCount]
-			}
-			err := attempt(c.config.ReplicaURLs[index], hasFallback)
-			if hasFallback && api.IsDegraded(err) {
-				degradedIndexes = append(degradedIndexes, index)
-				continue
-			}
+		for index, err := range c.attemptReplicas(attempt) {
 			if !IsRetryable(err) {
 				c.preferredIndex.Store(index)
 				if err != nil && api.GetCode(failure) == api.CodeOutcomeUnknown && !isFinal(err) {
@@ -243,6 +231,28 @@ func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string, h
 		}
 		if time.Since(start)+roundDelay > timeout || !timing.Sleep(ctx, roundDelay) {
 			return failure
+		}
+	}
+}
+
+// attemptReplicas yields each replica's index and the result of its attempt, starting at the preferred one.
+// A degraded replica gets a second attempt, without hasFallback, after all others, and only that result is yielded.
+func (c *Client) attemptReplicas(attempt func(replicaURL string, hasFallback bool) error) iter.Seq2[int64, error] {
+	return func(yield func(int64, error) bool) {
+		firstIndex, replicaCount := c.preferredIndex.Load(), int64(len(c.config.ReplicaURLs))
+		var degradedIndexes []int64
+		for offset := range replicaCount {
+			index, hasFallback := (firstIndex+offset)%replicaCount, replicaCount > 1
+			if err := attempt(c.config.ReplicaURLs[index], hasFallback); hasFallback && api.IsDegraded(err) {
+				degradedIndexes = append(degradedIndexes, index)
+			} else if !yield(index, err) {
+				return
+			}
+		}
+		for _, index := range degradedIndexes {
+			if !yield(index, attempt(c.config.ReplicaURLs[index], false)) {
+				return
+			}
 		}
 	}
 }

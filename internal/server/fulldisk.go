@@ -71,7 +71,7 @@ func runResuming(ctx context.Context, directory *datadir.Directory, logger *slog
 			return err
 		}
 		if ctx.Err() != nil {
-			return nil
+			return nil //nolint:nilerr // A stop was requested, so the restart is not needed.
 		}
 		logger.Warn("the disk has room again; restarting")
 		if resumeDelay = min(2*resumeDelay, maxResumeDelay); time.Since(start) > 2*maxResumeDelay {

@@ -99,10 +99,10 @@ func TestIdleReplicaFindsItsSlowDiskAfterOneCommand(t *testing.T) {
 
 func TestNobodyIsDegradedWithoutAMuchFasterMajority(t *testing.T) {
 	t.Parallel()
-	delaySyncs := func(milliseconds ...time.Duration) func(*world) {
+	delaySyncs := func(milliseconds ...int) func(*world) {
 		return func(w *world) {
 			for index, delay := range milliseconds {
-				w.replicas[index].syncDelay = delay * time.Millisecond
+				w.replicas[index].syncDelay = time.Duration(delay) * time.Millisecond
 			}
 		}
 	}
