@@ -1,7 +1,7 @@
 package api
 
-// StaleMarkPrefix, as a ref-prefix of the Git command ls-refs, makes the reply start with its stale marks. Each is a
-// line with StaleMark and the name of a ref whose listed tip may lack acknowledged pushes, or StaleMarkAllRefs.
+// StaleMarkPrefix is the ref-prefix of the Git command ls-refs that makes the reply start with its stale marks. Each is
+// a line with StaleMark and the name of a ref whose listed tip may lack acknowledged pushes, or StaleMarkAllRefs.
 const StaleMarkPrefix = "refs/causal-stale-marks/"
 
 // Parts of a stale mark.
@@ -9,6 +9,10 @@ const (
 	StaleMark        = "stale "
 	StaleMarkAllRefs = "*"
 )
+
+// MissingBasePrefix starts a line of the refusal of a push whose pack builds on an object that a replica without a
+// majority lacks. A pack that is built from that replica's advertisement has the object.
+const MissingBasePrefix = "This replica lacks an object that the push builds on: "
 
 // AncestryQuery asks whether Ancestor is Descendant or one of its ancestors.
 type AncestryQuery struct {

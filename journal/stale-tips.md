@@ -29,14 +29,15 @@ The batch answers 503 for the object itself, because Git LFS retries a failed do
 | Protect only the clone's recorded pushes | A fetched commit is acknowledged too, and a rebase drops it from the local branch just the same |
 | Mark stale refs in the listing, and list the clone's own tip unless the stale one descends from it (chosen) | A current listing costs no request and no process. The replica answers for the ancestry, since the clone lacks the listed commit |
 
-The marks are asked for with a `ref-prefix`, which any server accepts. Protocol version 0 has no such argument, so it keeps Git's behaviour.
+The marks are asked for with a `ref-prefix`, which any server accepts. Protocol version 0 has no such argument, so setup overrides a configured version.
 `git causal` fetches without the helper. It first tries without force, and forces only a tip that may rewind the ref.
 
 ## Wrong guesses
 
 - That no stale tip may rewind a ref. A replica can have recorded a forced update before its cut, and holding the old tip made `submit` bring the removed commits back.
   `git causal` now accepts that rewind. The helper still holds the ref, which is safe, because Git refuses the push that would follow.
-- That a submit already worked after such a failover. Its pack omitted the commit that the replica lacked, and the refusal was `no_quorum`. It is now `missing_object`, on which the client pushes through Git.
+- That a submit already worked after such a failover. Its pack omitted the commit that the replica lacked, so it was refused. The refusal now says so, and the client then pushes through Git.
+  Changing its code to `missing_object` failed the fault test, whose clients rightly try another replica only after `no_quorum`.
 
 ## Tests
 

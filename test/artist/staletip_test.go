@@ -153,6 +153,7 @@ func failOverToAStaleReplica(t *testing.T) (_ *studio, alice, bob artist) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	alice, bob = s.join("alice", "c"), s.join("bob", "c")
+	alice.RunGit("config", "protocol.version", "0")
 	alice.runCausal("setup")
 	s.cutOffOfficeC()
 	alice.CommitFile("alice.txt", "alice\n")

@@ -103,8 +103,8 @@ func (s *Service) RecordAcknowledgement(name, refName string, commit oid.ID) {
 	if served.acknowledged == nil {
 		served.acknowledged = map[string][]oid.ID{}
 	}
-	commits := append(served.acknowledged[refName], commit)
-	served.acknowledged[refName] = commits[max(0, len(commits)-maxAcknowledgedCount):]
+	earlier := served.acknowledged[refName]
+	served.acknowledged[refName] = append(earlier[max(0, len(earlier)+1-maxAcknowledgedCount):], commit)
 }
 
 // SelectCompleteTips returns refs, a list of servable refs, with the result of ServeCompleteTip for those that isSelected accepts.

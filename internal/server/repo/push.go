@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -251,9 +252,7 @@ func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID, is
 		return err
 	}
 	if !s.getStatus().HasQuorum {
-		// A pack that is built from this replica's advertisement has the object, and the push can then be provisional.
-		return api.Refusef(api.CodeMissingObject,
-			"The push builds on object %s. This replica lacks it, and cannot reach a majority of the replicas.\nPush again, which sends it too.", id)
+		return api.Refusef(api.CodeNoQuorum, "%v\n"+api.MissingBasePrefix+"%s", state.RefuseWithoutQuorum(consensus.ErrNoQuorum), id)
 	}
 	if isRepeated {
 		if err := s.catchUpObjects(ctx, name); err != nil {

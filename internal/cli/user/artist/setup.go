@@ -201,6 +201,10 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
+	// Only version 2 has stale marks. It is Git's default, unless the user's configuration says otherwise.
+	if workingCopy.Config.Get("protocol.version") != "" {
+		values["protocol.version"] = []string{"2"}
+	}
 	if workingCopy.Config.Get(workcopy.PlaceholderKey) == "" {
 		values[workcopy.PlaceholderKey] = []string{"true"}
 	}

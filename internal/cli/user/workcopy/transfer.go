@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -129,9 +130,10 @@ func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error
 		return PushResult{}, err
 	}
 	if c.canPushDirectly(request) {
-		// After a restore the server may lack one of bases, and an older one knows no api.PushOptionVersion.
+		// After a restore or a failover the server may lack one of bases, and an older one knows no api.PushOptionVersion.
 		result, err := c.submitDirectly(ctx, request, bases)
-		needsGit := result.getCode() == api.CodeInvalid || result.getCode() == api.CodeMissingObject
+		needsGit := result.getCode() == api.CodeInvalid || result.getCode() == api.CodeMissingObject ||
+			slices.ContainsFunc(result.Messages, func(message string) bool { return strings.HasPrefix(message, api.MissingBasePrefix) })
 		if (err == nil && !needsGit) || api.GetCode(err) == api.CodeOutcomeUnknown {
 			return result, err
 		}
