@@ -41,6 +41,7 @@ refusal into a lock on a stale file. An Unreal plugin fetches every 30 s.
 
 - After `-o scope=NAME` has moved a name, a clone that still has the old branch is refused only until it fetches.
 - A local branch that is deleted and created again counts as the server's while the push record has that name, for up to 90 days.
+- A registration also outlives its local branch. A new one with the same name, upstream and fork point gets its scope without a question.
 - A name that was deleted before the upgrade has no record.
 - The commits that precede a scope's first tip count for it only while no other scope has them.
 

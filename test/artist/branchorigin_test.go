@@ -34,7 +34,7 @@ func TestBranchFromATagOfAnOwnCommitJoinsTheScopeOfThatCommit(t *testing.T) {
 	require.Contains(t, laptop.expectRefusal(exitHeld, "lock", harbor), "scope release")
 }
 
-func TestBranchFromHeadJoinsTheScopeOfTheBranchThatWasCheckedOut(t *testing.T) {
+func TestBranchFromHeadJoinsTheScopeOfItsForkPoint(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct{ command, directory string }{
 		"worktree": {"git worktree add ../fix", "../fix"},
@@ -45,13 +45,14 @@ func TestBranchFromHeadJoinsTheScopeOfTheBranchThatWasCheckedOut(t *testing.T) {
 			alice := newStudio(t).joinWithClone("alice", "a")
 			alice.runCausal("scope", "create", "release")
 			alice.RunGit("switch", "release")
+			alice.submitTextFile("version.txt")
 			alice.Run("sh", "-c", testCase.command)
 			require.Contains(t, alice.enter(testCase.directory).runCausal("lock", harbor), "Branch fix shares the locks of scope release.")
 		})
 	}
 }
 
-func TestDeletedBranchThatIsResetJoinsTheScopeOfItsNewParent(t *testing.T) {
+func TestDeletedBranchThatIsResetToAnotherScopeAsksWhichScopeHasItsName(t *testing.T) {
 	t.Parallel()
 	for name, command := range map[string]string{
 		"start point": "git switch -C fix main", "HEAD": "git switch -C fix", "reset": "git switch fix && git reset --hard origin/main",
@@ -66,8 +67,12 @@ func TestDeletedBranchThatIsResetJoinsTheScopeOfItsNewParent(t *testing.T) {
 			alice.RunGit("push", "origin", "fix:release")
 			alice.RunGit("push", "origin", "--delete", "fix")
 			alice.RunGit("switch", "main")
+			alice.submitTextFile("next.txt")
 			alice.Run("sh", "-c", command)
-			require.Contains(t, alice.expectRefusal(exitHeld, "lock", harbor), "scope default")
+
+			alice.Run("sh", "-c", listCures(alice.expectRefusal(exitRefused, "lock", harbor))[2])
+
+			require.Contains(t, alice.expectRefusal(exitHeld, "lock", harbor), "locked by bob on branch main")
 		})
 	}
 }

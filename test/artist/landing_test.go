@@ -85,7 +85,7 @@ func TestDeleteInAnotherScopeIsNoCarryOfATakenDelete(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")
 	alice.runCausal("scope", "create", "release")
-	alice.Run("sh", "-c", "git switch -c props && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
+	alice.Run("sh", "-c", "git switch -c props origin/main && git causal lock "+harbor+" && git rm "+harbor+" && git causal submit -m Delete")
 	bob := s.joinWithClone("bob", "a")
 	bob.runCausal("lock", "--take", harbor)
 	bob.Run("sh", "-c", "git switch release && git causal lock "+harbor+" && git rm "+harbor+" && git commit -m Delete")

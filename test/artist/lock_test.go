@@ -95,14 +95,13 @@ func TestLockMakesAReadOnlyFileWritable(t *testing.T) {
 	}
 }
 
-func TestUnpushedBranchJoinsItsParentsScope(t *testing.T) {
+func TestUnpushedBranchJoinsItsUpstreamsScope(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
 	bob.runCausal("lock", harbor)
-	// The release has no commit of its own, so a stock push would join the default scope.
+	// The release has no commit of its own, so only the upstream tells the scopes apart.
 	alice.runCure(alice.runCausal("scope", "create", "release"))
-	alice.RunGit("switch", "-c", "fix")
-	alice.RunGit("switch", "-c", "fix-detail")
+	alice.RunGit("switch", "-c", "fix-detail", "origin/release")
 
 	require.Contains(t, alice.runCausal("lock", harbor), "scope release")
 	if refs := alice.RunGit("ls-remote", "origin", "fix*"); refs != "" {

@@ -169,7 +169,7 @@ func TestCrossScopeMergeOfADeletePublishesTheCarryOfTheSameDelete(t *testing.T) 
 		author.runCausal("lock", docks)
 		author.submitFiles(map[string]string{docks: ""})
 	}
-	bob.RunGit("switch", "-c", "props")
+	bob.RunGit("switch", "-c", "props", "origin/main")
 	bob.runCausal("lock", "--take", docks)
 
 	bob.runCure(bob.runCausal("merge", "release"))

@@ -43,7 +43,7 @@ func TestBranchFirstSubmittedInACutOffOfficeJoinsItsParentsScope(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	bob := s.joinWithClone("bob", "c")
-	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c hotfix")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c hotfix origin/release")
 	s.cutOffOfficeC(bob)
 	for _, branch := range []string{"hotfix", "hotfix2"} {
 		bob.CommitFile(branch+".txt", "fix\n")
@@ -64,7 +64,7 @@ func TestCutOffReplicaTakesNoSubmitOfABranchWhoseParentItLacks(t *testing.T) {
 	s.cutOffOfficeC(bob)
 	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
 	bob.RunGit("fetch", alice.GetPath("."), "refs/remotes/origin/release:refs/remotes/origin/release")
-	bob.Run("sh", "-c", "git switch release && git switch -c hotfix")
+	bob.Run("sh", "-c", "git switch -c hotfix origin/release")
 	bob.CommitFile("fix.txt", "fix\n")
 
 	bob.RunExpectingFailure("cannot tell the scope", "git", "causal", "submit")
@@ -126,10 +126,10 @@ func TestCutOffReplicaTakesASubmitOfABranchWhoseParentWasDeleted(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	bob := s.joinWithClone("bob", "c")
-	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c parent")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c parent origin/release")
 	bob.CommitFile("parent.txt", "parent\n")
 	bob.runCausal("submit")
-	bob.RunGit("switch", "-c", "child")
+	bob.RunGit("switch", "-c", "child", "origin/parent")
 	bob.CommitFile("child.txt", "child\n")
 	s.Clone("alice", "c", "--branch", "parent").Run("sh", "-c", "git push origin HEAD:release && git push origin :parent")
 	s.cutOffOfficeC(bob)
@@ -170,11 +170,12 @@ func TestReplayKeepsTheScopeThatThePusherRegisteredAtTheMajority(t *testing.T) {
 	t.Parallel()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	bob := s.Clone("bob", "c")
-	bob.Run("sh", "-c", "git push -o scope=release origin HEAD:refs/heads/release && git switch -c hotfix")
+	bob.RunGit("switch", "-c", "hotfix")
 	s.cutOffOfficeC()
+	s.Clone("alice", "a").RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
 	connected := artist{s.Clone("bob", "a", "--branch", "release"), t}
 	connected.runCausal("setup")
-	connected.RunGit("switch", "-c", "hotfix")
+	connected.RunGit("switch", "-c", "hotfix", "origin/release")
 	connected.runCausal("lock", harbor)
 	for _, path := range []string{"first.txt", "second.txt"} {
 		bob.CommitFile(path, "fix\n")
@@ -199,8 +200,8 @@ func TestReplayDoesNotGuessTheScopeOfABranchFromAReleaseThatItsReplicaLacked(t *
 	bob.RunGit("switch", "hotfix")
 	commit := bob.CommitFile("fix.txt", "fix\n")
 	require.Contains(t, bob.RunGit("push", "origin", "hotfix"), "provisional")
-	// A submit names the scope of the parent branch, so it is not ambiguous.
-	carol.RunGit("switch", "-c", "feature")
+	// A submit names the scope of the upstream, so it is not ambiguous.
+	carol.RunGit("switch", "-c", "feature", "origin/main")
 	carol.CommitFile("feature.txt", "feature\n")
 	carol.runCausal("submit")
 
@@ -284,7 +285,7 @@ func TestBranchSubmittedInACutOffOfficeIgnoresTheRegistrationOfAnEarlierBranchWi
 	bob.runCausal("lock", harbor)
 	bob.runCausal("unlock", harbor)
 	bob.Run("sh", "-c", "git switch main && git branch -D fix")
-	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c fix origin/release")
 	s.cutOffOfficeC(bob)
 	for _, path := range []string{"first.txt", "second.txt"} {
 		bob.CommitFile(path, "fix\n")

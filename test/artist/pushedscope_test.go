@@ -22,7 +22,7 @@ func TestBranchThatSharesNewCommitsWithAReleaseInOnePushNeedsAChoice(t *testing.
 		expectedScope   string
 	}{
 		"hotfix of a new release":    {false, 0, "release/2"},
-		"hotfix of a pushed release": {true, 0, "release/2"},
+		"hotfix of a pushed release": {true, 1, "release/2"},
 		"source of a new release":    {false, 1, api.DefaultScope},
 	} {
 		t.Run(name, func(t *testing.T) {

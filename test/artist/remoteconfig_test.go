@@ -92,7 +92,7 @@ func TestStockUnlockStaysInTheScopeOfItsBranch(t *testing.T) {
 	bob.RunExpectingFailure("no matching locks", "git", "lfs", "unlock", harbor)
 
 	s.expectLocks(harbor + ":bob")
-	bob.RunGit("switch", "-c", "unpushed", "main")
+	bob.RunGit("switch", "-c", "unpushed", "origin/main")
 	bob.RunGit("lfs", "unlock", harbor)
 	s.expectLocks()
 }

@@ -236,7 +236,7 @@ func TestMergeDriverOrdersLinksInARebaseOfAnotherScope(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.joinWithClone("alice", "a")
 	alice.runCure(alice.runCausal("scope", "create", "release"))
-	alice.RunGit("switch", "-c", "fix")
+	alice.RunGit("switch", "-c", "fix", "origin/release")
 	alice.edit(harbor, "harbor r1")
 	alice.edit(harbor, "harbor r2")
 	alice.RunGit("switch", "release")

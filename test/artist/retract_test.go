@@ -17,7 +17,9 @@ import (
 func (s *studio) startBranch(user, branch, source string) artist {
 	a := s.join(user, "a")
 	a.RunGit("switch", "--no-track", "--create", branch, "origin/"+source)
-	a.RunGit("push", "--set-upstream", "origin", branch)
+	parent, _, err := s.NewClient(user, "a").GetBranch(s.t.Context(), source)
+	require.NoError(s.t, err)
+	a.RunGit("push", "--set-upstream", "-o", "parent-scope="+parent.Scope, "origin", branch)
 	return a
 }
 
