@@ -66,7 +66,7 @@ func TestRepositoryWithALostTrunkCanBeCopiedAfterARecovery(t *testing.T) {
 	w.alice.RunGit("push", "-o", "scope=release/1", "origin", "main:refs/heads/release/1")
 	w.alice.RunGit("switch", "-c", "feature")
 	unlandedEdit := w.alice.CommitFile(mapPath, "unlanded draft")
-	w.alice.RunGit("push", "origin", "feature")
+	w.alice.RunGit("push", "-o", "scope=default", "origin", "feature")
 	w.alice.RunGit("switch", "main")
 	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
 	testcluster.WaitUntil(t, "the ref mirror has the last push", func() bool {

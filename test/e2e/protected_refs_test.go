@@ -26,7 +26,7 @@ func pushBranches(shell *testcluster.Shell, branches ...string) {
 		shell.RunGit("switch", "--quiet", "--no-track", "--create", branch, "origin/main")
 		shell.CommitFile(branch+".txt", branch)
 	}
-	shell.RunGit(append([]string{"push", "origin"}, branches...)...)
+	shell.RunGit(append([]string{"push", "-o", "scope=default", "origin"}, branches...)...)
 }
 
 // listRefAudit returns "ACTOR ACTION REF OLD_TIP" for each audited change of a ref, in sorted order.
