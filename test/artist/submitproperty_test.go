@@ -226,7 +226,7 @@ func (w *submitWalk) hasConflict() bool {
 }
 
 // submitToMajority runs a git command as alice, and checks the branch against its exit status.
-func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAcknowledged bool) {
+func (w *submitWalk) submitToMajority(arguments ...string) (isAcknowledged bool) {
 	output, err := w.alice.TryRun("git", arguments...)
 	w.logStep(arguments, output)
 	if err == nil {
@@ -236,7 +236,7 @@ func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAck
 		w.landedCount = len(w.changes)
 	}
 	require.Equal(w.alice.t, w.branchFiles, w.readBranch(), "%s: %s", w.branch, w.steps)
-	return output, err == nil
+	return err == nil
 }
 
 // submitUntilLanded submits with stock Git or git causal, which must refuse only a true conflict.
@@ -250,12 +250,12 @@ func (w *submitWalk) submitUntilLanded() {
 		}
 	}
 	if w.random.IntN(4) > 0 {
-		if _, isAcknowledged := w.submitToMajority("push", "--no-verify", "origin", "HEAD:refs/for/"+w.branch); isAcknowledged {
+		if w.submitToMajority("push", "--no-verify", "origin", "HEAD:refs/for/"+w.branch) {
 			return
 		}
 	}
 	w.mergeBranchSometimes()
-	_, isAcknowledged := w.submitToMajority("causal", "submit")
+	isAcknowledged := w.submitToMajority("causal", "submit")
 	require.True(w.alice.t, isAcknowledged || w.hasConflict(), "%s: a submit without a conflict was refused: %s", w.branch, w.steps)
 	w.resetAlice()
 }
