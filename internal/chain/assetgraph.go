@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,24 +27,53 @@ type assetGraph struct {
 	groups map[filekey.Key][]filekey.Key
 	assets disjointSets[assetVersion]
 	// These describe the versions that links have.
-	isLinked, isRedirector, isDestination map[assetVersion]bool
+	isLinked, isRedirector map[assetVersion]bool
+	// isReused caches listReusedKeys.
+	isReused map[scopedCommit]map[filekey.Key]bool
 }
 
-// groupLinks collects the links of one group, since an edge depends on the other links of its versions.
+// groupLinks collects the links of one group, since an edge depends on the other links of its version.
 type groupLinks struct {
 	keys orderedSet[filekey.Key]
-	// edits are pairs of a replaced and a new version.
-	edits [][2]assetVersion
-	// movedVersions has, for each asset of each move, the last source or destination that was read.
-	movedVersions map[movedAsset]assetVersion
+	// versions has each version that a link gives its path, and arrivals has those links.
+	versions orderedSet[assetVersion]
+	arrivals map[assetVersion][]arrival
+	// sources has the versions that each asset of each move had before it.
+	sources        map[movedAsset][]assetVersion
+	isMovedContent map[movedContent]bool
+}
+
+// movedContent is the content of a source of a move.
+type movedContent struct {
+	asset movedAsset
+	blob  oid.ID
+}
+
+// arrival is a link that gives its path a version, other than link 0, and that no earlier link of its chain has.
+type arrival struct {
+	commit scopedCommit
+	// replaced is the version that an edit continues. It is zero for a create, and for a link of a move.
+	replaced assetVersion
+	// moved is set for the destination of a move.
+	moved movedAsset
 }
 
 func (e *evaluation) newAssetGraph(scope Scope, otherScopes []Scope) *assetGraph {
 	return &assetGraph{
 		evaluation: e, scopes: append([]Scope{scope}, otherScopes...),
 		groups: map[filekey.Key][]filekey.Key{}, assets: disjointSets[assetVersion]{},
-		isLinked: map[assetVersion]bool{}, isRedirector: map[assetVersion]bool{}, isDestination: map[assetVersion]bool{},
+		isLinked: map[assetVersion]bool{}, isRedirector: map[assetVersion]bool{},
+		isReused: map[scopedCommit]map[filekey.Key]bool{},
 	}
+}
+
+// newCompleteAssetGraph reads all scopes that are not archived. A merge or a squash can bring both ends of a move into
+// scope with too little evidence to store it again.
+func (e *evaluation) newCompleteAssetGraph(scope Scope) (*assetGraph, error) {
+	scopes, err := e.listScopes()
+	return e.newAssetGraph(scope, slices.DeleteFunc(slices.Clone(scopes), func(other Scope) bool {
+		return other.Name == scope.Name || other.IsArchived
+	})), err
 }
 
 // findRecordedChain returns nil if scope has no record of key, and the request has added no link.
@@ -72,7 +103,9 @@ func (g *assetGraph) listGroup(key filekey.Key) ([]filekey.Key, error) {
 		g.groups[key] = nil
 		return nil, err
 	}
-	links := groupLinks{movedVersions: map[movedAsset]assetVersion{}}
+	links := groupLinks{
+		arrivals: map[assetVersion][]arrival{}, sources: map[movedAsset][]assetVersion{}, isMovedContent: map[movedContent]bool{},
+	}
 	links.keys.add(key)
 	for index := 0; index < len(links.keys.values); index++ { //nolint:intrange // readLinks adds keys.
 		for _, scope := range g.scopes {
@@ -81,10 +114,9 @@ func (g *assetGraph) listGroup(key filekey.Key) ([]filekey.Key, error) {
 			}
 		}
 	}
-	// A merge from another scope can store a move, or its redirector, as an edit of the asset that it replaces.
-	for _, edit := range links.edits {
-		if !g.isRedirector[edit[0]] && !g.isRedirector[edit[1]] && !g.isDestination[edit[1]] {
-			g.assets.joinSets(edit[0], edit[1])
+	for _, version := range links.versions.values {
+		if err := g.joinOrigins(version, &links); err != nil {
+			return nil, err
 		}
 	}
 	for _, member := range links.keys.values {
@@ -99,31 +131,98 @@ func (g *assetGraph) readLinks(scope Scope, key filekey.Key, links *groupLinks) 
 	if err != nil || chain == nil {
 		return err
 	}
-	liveVersion := assetVersion{key: key}
+	var contents orderedSet[oid.ID]
+	liveContent := oid.Zero
 	for index := range chain.record.LinkCount {
 		link, err := chain.getLink(index)
 		if err != nil {
 			return err
 		}
-		version, replaced := assetVersion{key, link.Content}, liveVersion
-		g.isLinked[version] = true
-		if link.IsVoid {
-			replaced.blob, err = chain.readReplacedContent(link, liveVersion.blob)
-		} else {
-			liveVersion = version
+		version, replaced := assetVersion{key, link.Content}, assetVersion{key, liveContent}
+		if !link.IsVoid {
+			liveContent = link.Content
+		} else if replaced.blob, err = chain.readReplacedContent(link, liveContent); err != nil {
+			return err
 		}
-		switch {
-		case err != nil:
-		case link.IsMoved():
-			err = g.addMovedLink(chain, link, replaced, links)
-		case !replaced.blob.IsZero() && !version.blob.IsZero():
-			links.edits = append(links.edits, [2]assetVersion{replaced, version})
-		}
+		move, err := g.readMove(chain, link)
 		if err != nil {
 			return err
 		}
+		g.isLinked[version], g.isRedirector[version] = true, g.isRedirector[version] || link.Move.IsRedirector
+		added := arrival{commit: scopedCommit{link.Revision, scope.Name}}
+		if move != nil {
+			links.keys.add(link.Move.Next.Key)
+		} else if !replaced.blob.IsZero() {
+			added.replaced = replaced
+		}
+		if source := (movedAsset{move, link.Move.OldAsset}); link.Move.IsSource() && !replaced.blob.IsZero() {
+			links.sources[source] = append(links.sources[source], replaced)
+			links.isMovedContent[movedContent{source, replaced.blob}] = true
+		}
+		if link.Move.IsDestination() {
+			added.moved = movedAsset{move, link.Move.NewAsset}
+		}
+		if contents.add(link.Content) && !link.Content.IsZero() && index > 0 {
+			links.versions.add(version)
+			links.arrivals[version] = append(links.arrivals[version], added)
+		}
 	}
 	return nil
+}
+
+// selectOrigins returns the arrivals of version that say what it was made from. A merge from another scope stores a
+// version that it only copies as an edit of whatever asset it replaces, or as a move of a namesake. So among several,
+// only those count that brought new content to the server, or else that moved the same content, or else that moved any.
+func (g *assetGraph) selectOrigins(version assetVersion, links *groupLinks) ([]arrival, error) {
+	arrivals := links.arrivals[version]
+	if len(arrivals) == 1 {
+		return arrivals, nil
+	}
+	for _, isOrigin := range []func(arrival) (bool, error){
+		func(link arrival) (bool, error) { return g.hasNewContent(link.commit, version.key) },
+		func(link arrival) (bool, error) {
+			return links.isMovedContent[movedContent{link.moved, version.blob}], nil
+		},
+		func(link arrival) (bool, error) { return link.moved.move != nil, nil },
+	} {
+		if origins, err := selectMatches(arrivals, isOrigin); err != nil || len(origins) > 0 {
+			return origins, err
+		}
+	}
+	return arrivals, nil
+}
+
+// joinOrigins joins version with the versions that it was made from.
+func (g *assetGraph) joinOrigins(version assetVersion, links *groupLinks) error {
+	arrivals, err := g.selectOrigins(version, links)
+	if err != nil {
+		return err
+	}
+	for _, link := range arrivals {
+		sources := links.sources[link.moved]
+		for _, source := range sources {
+			g.assets.joinSets(version, source)
+		}
+		if len(sources) > 1 { // They are joined now, which keeps an ambiguous move linear.
+			links.sources[link.moved] = sources[:1]
+		}
+		if link.replaced != (assetVersion{}) && !g.isRedirector[link.replaced] && !g.isRedirector[version] {
+			g.assets.joinSets(version, link.replaced)
+		}
+	}
+	return nil
+}
+
+// hasNewContent reports whether the link of key at commit has content that the server lacked before.
+func (g *assetGraph) hasNewContent(commit scopedCommit, key filekey.Key) (bool, error) {
+	if g.isReused[commit] == nil {
+		keys, err := g.listReusedKeys(commit.scope, commit.commit)
+		if err != nil {
+			return false, err
+		}
+		g.isReused[commit] = newKeySet(keys)
+	}
+	return !g.isReused[commit][key], nil
 }
 
 // readReplacedContent returns the content that the void link was appended to. liveContent is that of the last live
@@ -135,29 +234,6 @@ func (c *fileChain) readReplacedContent(link Link, liveContent oid.ID) (oid.ID, 
 	}
 	predecessor, err := c.getLink(index)
 	return predecessor.Content, err
-}
-
-// addMovedLink joins the two versions of link with the other ends of their moves.
-func (g *assetGraph) addMovedLink(chain *fileChain, link Link, replaced assetVersion, links *groupLinks) error {
-	move, err := g.readMove(chain, link)
-	if err != nil {
-		return err
-	}
-	links.keys.add(link.Move.Next.Key)
-	version := assetVersion{replaced.key, link.Content}
-	g.isRedirector[version] = g.isRedirector[version] || link.Move.IsRedirector
-	g.isDestination[version] = g.isDestination[version] || link.Move.IsDestination()
-	ends := []assetVersion{replaced, version}
-	for index, number := range []int{link.Move.OldAsset, link.Move.NewAsset} {
-		if number == 0 || ends[index].blob.IsZero() {
-			continue
-		}
-		if other, isRead := links.movedVersions[movedAsset{move, number}]; isRead {
-			g.assets.joinSets(ends[index], other)
-		}
-		links.movedVersions[movedAsset{move, number}] = ends[index]
-	}
-	return nil
 }
 
 // findAsset returns the asset that commit has at key, whose group was read. It is zero for an absent file and for a

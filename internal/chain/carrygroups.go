@@ -11,7 +11,10 @@ import (
 // takeConflictsWhole runs checkPlannedTree on plan. It takes the paths of each finding whole from one revision of the
 // plan, if that lowers none of them, and otherwise lists them in plan.Conflicts.
 func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
-	graph, err := p.newCarryGraph(plan.Files)
+	if len(plan.Files) == 0 {
+		return nil
+	}
+	graph, err := p.newCompleteAssetGraph(p.scope)
 	if err != nil {
 		return err
 	}
@@ -20,6 +23,7 @@ func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
 		for _, file := range plan.Files {
 			tree.addFile(file.File.Key, file.Link.Revision)
 		}
+		tree.changedKeys = tree.keys
 		conflicts, err := graph.checkPlannedTree(&tree)
 		if err != nil {
 			return err
@@ -40,25 +44,6 @@ func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
 			return err
 		}
 	}
-}
-
-// newCarryGraph includes the other scopes only if one of files is new to the commit and no move of this scope has
-// brought it there. A squash can have copied it from a scope that has the move.
-func (p *carryPlanner) newCarryGraph(files []CarriedFile) (*assetGraph, error) {
-	isAnyCreated, err := containsMatch(files, func(file CarriedFile) (bool, error) {
-		if file.Link.Content.IsZero() || file.Link.IsMoved() {
-			return false, nil
-		}
-		ours, err := p.readSnapshot(p.commit, file.File.Key)
-		return ours.isAbsent(), err
-	})
-	if err != nil || !isAnyCreated {
-		return p.newAssetGraph(p.scope, nil), err
-	}
-	scopes, err := p.listScopes()
-	return p.newAssetGraph(p.scope, slices.DeleteFunc(slices.Clone(scopes), func(scope Scope) bool {
-		return scope.Name == p.scope.Name || scope.IsArchived
-	})), err
 }
 
 // raiseToOneRevision raises keys to their positions at the first revision from which tree takes one of keys or of

@@ -130,14 +130,27 @@ func (p *mergePlanner) isChangedSinceBase(file *mergedFile, side snapshot, scope
 // groups of each finding, and reports whether the plan must be built again.
 func (p *mergePlanner) reopenCheckedConflicts() (isReopened bool, _ error) {
 	tree := plannedTree{parents: []oid.ID{p.query.Ours, p.query.Theirs}}
+	var differFromOurs, differFromTheirs []filekey.Key
 	for _, key := range p.keys.values {
-		switch file := p.files[key]; {
-		case file.isMergeable:
-		case file.isUndecided:
-			tree.addFile(key, p.query.Ours)
-		default:
-			tree.addFile(key, file.target.commit)
+		file := p.files[key]
+		if file.isMergeable {
+			continue
 		}
+		target := file.target
+		if file.isUndecided {
+			target = file.ours.at
+		}
+		tree.addFile(key, target.commit)
+		if !target.hasSameContent(file.ours.at) {
+			differFromOurs = append(differFromOurs, key)
+		}
+		if !target.hasSameContent(file.theirs.at) {
+			differFromTheirs = append(differFromTheirs, key)
+		}
+	}
+	// Only a cherry-pick has no key for a file that Ours alone has changed.
+	if tree.changedKeys = differFromOurs; p.query.Kind != KindCherryPick && len(differFromTheirs) < len(differFromOurs) {
+		tree.changedKeys = differFromTheirs
 	}
 	conflicts, err := p.assets.checkPlannedTree(&tree)
 	if err != nil {

@@ -62,7 +62,9 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 	if e.history.drafts[query.Theirs] == nil && query.Kind != KindFile {
 		p.source, err = e.findOrigin(query.Theirs, e.scope)
 	}
-	p.assets = e.newAssetGraph(e.scope, p.source.scopes)
+	if err == nil && query.Kind != KindFile {
+		p.assets, err = e.newCompleteAssetGraph(e.scope)
+	}
 	return p, err
 }
 

@@ -16,6 +16,8 @@ type plannedTree struct {
 	// Any other file is as parents[0] has it.
 	keys    []filekey.Key
 	sources map[filekey.Key]oid.ID
+	// changedKeys has all files that differ from one of parents. Each duplicate has a path among them.
+	changedKeys []filekey.Key
 }
 
 func (t *plannedTree) addFile(key filekey.Key, source oid.ID) {
@@ -48,29 +50,26 @@ func (t *plannedTree) listInputs(keys []filekey.Key) []oid.ID {
 // often than any input, and of each asset that tree separates from its sidecar as no input does.
 // Each such conflict has at least two paths. Taking all of them from one input resolves it.
 func (g *assetGraph) checkPlannedTree(tree *plannedTree) (conflicts [][]filekey.Key, err error) {
-	var sidecars orderedSet[filekey.Key]
-	isChecked := map[filekey.Key]bool{}
-	for _, key := range tree.keys {
+	keys, isChecked := slices.Clone(tree.keys), map[filekey.Key]bool{}
+	for _, key := range tree.changedKeys {
 		group, err := g.listGroup(key)
 		if err != nil {
 			return nil, err
 		}
-		if group == nil {
-			group = []filekey.Key{key}
-		}
-		if isChecked[group[0]] {
+		if len(group) < 2 || isChecked[group[0]] {
 			continue
 		}
-		isChecked[group[0]] = true
-		duplicates, err := g.listDuplicatedAssets(tree, group)
+		isChecked[group[0]], keys = true, append(keys, group...)
+		duplicates, err := listDuplicates(tree, group, g.locateAssets)
 		if err != nil {
 			return nil, err
 		}
 		conflicts = append(conflicts, duplicates...)
-		for _, member := range group {
-			if _, isSidecar := filekey.GetSidecarOwner(member); isSidecar {
-				sidecars.add(member)
-			}
+	}
+	var sidecars orderedSet[filekey.Key]
+	for _, key := range keys {
+		if _, isSidecar := filekey.GetSidecarOwner(key); isSidecar {
+			sidecars.add(key)
 		}
 	}
 	sidecarConflicts, err := g.checkSidecars(tree, sidecars.values)
@@ -98,13 +97,6 @@ func (g *assetGraph) isMergeable(tree *plannedTree, key filekey.Key) (bool, erro
 	}
 	isUnmergeable, err := chain.isUnmergeable(versions...)
 	return !isUnmergeable, err
-}
-
-func (g *assetGraph) listDuplicatedAssets(tree *plannedTree, group []filekey.Key) ([][]filekey.Key, error) {
-	if len(group) < 2 {
-		return nil, nil
-	}
-	return listDuplicates(tree, group, g.locateAssets)
 }
 
 // listDuplicates returns the paths of each identity that tree has more often among keys than any of its inputs.

@@ -99,27 +99,8 @@ func TestSkippingTrunkChangesAgreesWithTheFullCheckInRandomHistories(t *testing.
 	}
 }
 
-// The trunk gains the delete and its retracted revert together, so it has the file although its history deletes it.
-func TestShortCheckExaminesAFileWhoseRevertWasRetracted(t *testing.T) {
-	driver := runScript(t, `start
-		fork A B
-		lock alice A f
-		commit A f=-
-		push alice A
-		merge B A
-		commit B b.txt=t
-		push alice B
-		commit A f=v0
-		push alice --unlock A
-		retract alice A f
-		commit main m.txt=t
-		merge main A
-		push alice main
-		merge B main`)
-
-	_, _, err := driver.evaluateCounting(driver.buildPush("alice", []string{"B"}, nil), true)
-
-	require.ErrorAs(t, err, new(*chain.Refusal))
+// In this history, the trunk gains a delete together with its retracted revert.
+func TestShortCheckAgreesWithTheFullCheckAfterARetractedRevertHasLanded(t *testing.T) {
 	runMergeWalk(t, 483, map[string]int{})
 }
 

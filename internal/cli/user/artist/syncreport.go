@@ -100,7 +100,7 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 		if err != nil {
 			return err
 		}
-		if !isLocked(newPath) && s.workingCopy.HasAsset(ctx, file) {
+		if newPath != change.Old.Path && !isLocked(newPath) && s.workingCopy.HasAsset(ctx, file) {
 			s.notifyInfo("The file that you had at " + explain.FormatName(change.New.Path) + " is now at " +
 				explain.FormatName(file.Path) + ". If it is open in your editor, close it without saving.")
 		}
