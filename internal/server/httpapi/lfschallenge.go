@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"fmt"
 	"net"
 	"strings"
 	"time"
@@ -14,6 +16,8 @@ import (
 const (
 	// maxChallengeCount is the number of consecutive refused tokens at which git-lfs gets a final refusal.
 	maxChallengeCount = 10
+	// maxAttemptCount replaces it from Git LFS 3.8 on, which ends after that many attempts and prints no message of a 401.
+	maxAttemptCount = 3
 	// challengeTimeout is the interval after which a refused token starts a new count.
 	challengeTimeout = 10 * time.Second
 	// maxChallengedClients limits the memory of a challengeLimiter.
@@ -29,6 +33,8 @@ type challengeLimiter struct {
 	counts memcache.Cache[challengedClient, int]
 	// lastRefused has the client that was last refused on each connection, by its remote address.
 	lastRefused memcache.Cache[string, challengedClient]
+	// senderless has the clients that requireSender has challenged, and that have named no sender since.
+	senderless memcache.Cache[challengedClient, struct{}]
 }
 
 type challengedClient struct{ host, userName string }
@@ -40,10 +46,22 @@ func newChallengeLimiter() challengeLimiter {
 	}), otter.Must(&otter.Options[string, challengedClient]{
 		MaximumSize:      maxChallengedClients,
 		ExpiryCalculator: otter.ExpiryWriting[string, challengedClient](challengeTimeout),
+	}), otter.Must(&otter.Options[challengedClient, struct{}]{
+		MaximumSize:      maxChallengedClients,
+		ExpiryCalculator: otter.ExpiryWriting[challengedClient, struct{}](challengeTimeout),
 	})}
 }
 
 func (e *exchange) isFromGitLFS() bool { return strings.HasPrefix(e.request.UserAgent(), "git-lfs/") }
+
+func getChallengeLimit(userAgent string) int {
+	var major, minor int
+	_, _ = fmt.Sscanf(userAgent, "git-lfs/%d.%d", &major, &minor) // Other text leaves the version at 0.
+	if cmp.Or(cmp.Compare(major, 3), cmp.Compare(minor, 8)) >= 0 {
+		return maxAttemptCount
+	}
+	return maxChallengeCount
+}
 
 // limitChallenges returns err, the result of authenticating userName, or a refusal that git-lfs does not retry.
 func (l challengeLimiter) limitChallenges(call *exchange, userName string, err error) error {
@@ -64,7 +82,7 @@ func (l challengeLimiter) limitChallenges(call *exchange, userName string, err e
 	count, _ := l.counts.Compute(client, func(count int, _ bool) (int, otter.ComputeOp) {
 		return count + 1, otter.WriteOp
 	})
-	if count%maxChallengeCount != 0 {
+	if count%getChallengeLimit(call.request.UserAgent()) != 0 {
 		return err
 	}
 	return api.Refusef(api.CodeForbidden,
@@ -72,15 +90,27 @@ func (l challengeLimiter) limitChallenges(call *exchange, userName string, err e
 }
 
 // requireSender applies api.SenderPolicyHeader to a Git LFS request that takes or releases a lock.
-func (e *exchange) requireSender() error {
-	policy := strings.Join(e.request.Header.Values(api.SenderPolicyHeader), ",")
-	if policy == "" || e.sender.ID != "" {
+//
+// A 401 makes git-lfs pass over .netrc, but makes any later source of credentials erase its token. So a git-lfs process
+// gets at most one. Without a proxy, a process is a connection. Behind one, all of a user's processes count as one.
+func (l challengeLimiter) requireSender(call *exchange) error {
+	policy := call.request.Header.Get(api.SenderPolicyHeader)
+	if policy == "" {
 		return nil
 	}
-	// git-lfs adds its configured headers again at each repetition, so only the first attempt is challenged.
+	client := challengedClient{call.request.RemoteAddr, call.caller.Name}
+	if call.isProxied() {
+		client.host = ""
+	}
+	if call.sender.ID != "" {
+		l.senderless.Invalidate(client)
+		return nil
+	}
 	code := api.CodeForbidden
 	if policy == api.SenderPolicyChallenge {
-		code = api.CodeUnauthenticated
+		if _, isFirst := l.senderless.Set(client, struct{}{}); isFirst {
+			code = api.CodeUnauthenticated
+		}
 	}
 	return api.Refusef(code,
 		"Git LFS did not take its credentials from git causal, so this working copy cannot be checked.\n"+

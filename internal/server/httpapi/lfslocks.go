@@ -61,7 +61,7 @@ func (e *exchange) selectBranch(refName string) string {
 }
 
 func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
-	if err := call.requireSender(); err != nil {
+	if err := h.challenges.requireSender(call); err != nil {
 		return err
 	}
 	granted, err := h.lockFiles(call, api.LockRequest{
@@ -77,7 +77,7 @@ func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
 }
 
 func (h *Handler) releaseLFSLock(call *exchange, request lfsUnlockRequest) (lfsLockReply, error) {
-	if err := call.requireSender(); err != nil && !request.Force {
+	if err := h.challenges.requireSender(call); err != nil && !request.Force {
 		return lfsLockReply{}, err
 	}
 	lockID := call.request.PathValue("id")
