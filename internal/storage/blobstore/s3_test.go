@@ -2,7 +2,11 @@ package blobstore_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"strings"
 	"sync"
 	"testing"
@@ -31,6 +35,7 @@ func TestS3(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, *s3test.Server){
 		"replicas that share a prefix agree on its id": checkSharedID,
 		"only old multipart uploads are aborted":       checkAbandonedUploads,
+		"a completion goes on after its caller left":   checkAbandonedCompletion,
 		"an outage is an error and not an absence":     checkOutage,
 		"wrong settings are errors and not an absence": checkWrongSettings,
 	} {
@@ -74,6 +79,34 @@ func checkAbandonedUploads(t *testing.T, server *s3test.Server) {
 			t.Fatalf("a cutoff of now + %v aborted %d uploads, expected %d", step.cutoffOffset, count, step.expectedCount)
 		}
 	}
+}
+
+func checkAbandonedCompletion(t *testing.T, server *s3test.Server) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	hasReturned := make(chan struct{})
+	bucket := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", server.Address
+	}}
+	slowBucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && request.URL.Query().Has("uploadId") {
+			cancel()
+			<-hasReturned
+		}
+		bucket.ServeHTTP(writer, request)
+	}))
+	defer slowBucket.Close()
+	config := server.NewConfig("slow")
+	config.Endpoint = slowBucket.URL
+	store := openS3(t, config)
+	object, content := generateObject(multipartSize)
+	err := blobstore.PutObject(ctx, store, "game", object, bytes.NewReader(content))
+	close(hasReturned)
+	require.ErrorIs(t, err, context.Canceled)
+	testcluster.WaitUntil(t, "the bucket has the object", func() bool {
+		info, err := store.Stat(t.Context(), "game", object.ID)
+		return err == nil && info.Object == object
+	})
 }
 
 func checkOutage(t *testing.T, server *s3test.Server) {

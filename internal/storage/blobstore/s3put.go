@@ -69,19 +69,42 @@ func (s *S3) putMultipart(ctx context.Context, key string, spool *Spool, body io
 		return fillForReaders(ctx, spool, body, s.annotateError(err, spool.object.ID))
 	}
 	parts, err := s.putParts(ctx, key, uploadID, spool, body)
-	if err == nil {
-		err = s.annotateError(s.monitor.runRequest(ctx, assemblyLimits, func(w *watchdog) error {
-			_, err := s.client.CompleteMultipartUpload(w.ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
-			return err
-		}), spool.object.ID)
+	if err != nil {
+		s.abortUpload(context.WithoutCancel(ctx), key, uploadID)
+		return err
 	}
-	// DeleteAbandonedUploads removes an upload that cannot be aborted now.
-	if abortCtx := context.WithoutCancel(ctx); err != nil && s.monitor.checkAvailable(abortCtx) == nil {
-		_ = s.monitor.runRequest(abortCtx, queryLimits, func(w *watchdog) error {
+	// A completion can outlast the 30 s for which git-lfs waits, at every attempt. So it goes on after ctx has ended,
+	// within assemblyLimits, and a later attempt finds the object.
+	completed := make(chan error, 1)
+	go func() {
+		completed <- panics.Catch(func() error { return s.completeUpload(context.WithoutCancel(ctx), key, uploadID, parts) })
+	}()
+	select {
+	case err := <-completed:
+		return s.annotateError(err, spool.object.ID)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *S3) completeUpload(ctx context.Context, key, uploadID string, parts []minio.CompletePart) error {
+	err := s.monitor.runRequest(ctx, assemblyLimits, func(w *watchdog) error {
+		_, err := s.client.CompleteMultipartUpload(w.ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
+		return err
+	})
+	if err != nil {
+		s.abortUpload(ctx, key, uploadID)
+	}
+	return err
+}
+
+// abortUpload leaves an upload that cannot be aborted now to DeleteAbandonedUploads.
+func (s *S3) abortUpload(ctx context.Context, key, uploadID string) {
+	if s.monitor.checkAvailable(ctx) == nil {
+		_ = s.monitor.runRequest(ctx, queryLimits, func(w *watchdog) error {
 			return s.client.AbortMultipartUpload(w.ctx, s.bucket, key, uploadID)
 		})
 	}
-	return err
 }
 
 func (s *S3) putParts(ctx context.Context, key, uploadID string, spool *Spool, body io.Reader) ([]minio.CompletePart, error) {
