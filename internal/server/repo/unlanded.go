@@ -104,6 +104,8 @@ type ChainOverview struct {
 	api.Chain
 	// Branches has the trunk, the branches of the newest links, and the holder's branch.
 	Branches []BranchPosition
+	// IsAbsent and IsMergeable describe the trunk's version of a file that has no chain.
+	IsAbsent, IsMergeable bool
 }
 
 // GetChainOverview returns a chain, and the positions of the trunk and of the branches of its last linkLimit links.
@@ -114,7 +116,12 @@ func (s *Service) GetChainOverview(ctx context.Context, request Request, file Ch
 			return ChainOverview{}, err
 		}
 		var overview ChainOverview
-		if overview.Chain, err = current.readChain(id, file.Path); err != nil || overview.Base == nil {
+		if overview.Chain, err = current.readChain(id, file.Path); err != nil {
+			return overview, err
+		}
+		if overview.Base == nil {
+			check, err := current.checkTrunkFile(id.Scope, file.Path)
+			overview.IsAbsent, overview.IsMergeable = !check.IsMergeable && check.Record.Head.Content.IsZero(), check.IsMergeable
 			return overview, err
 		}
 		var names []string
@@ -127,6 +134,19 @@ func (s *Service) GetChainOverview(ctx context.Context, request Request, file Ch
 		overview.Branches, err = current.locateBranches(id, names)
 		return overview, err
 	})
+}
+
+func (s *session) checkTrunkFile(scopeName, typedPath string) (chain.LockCheck, error) {
+	path, err := cleanPath(typedPath)
+	if err != nil {
+		return chain.LockCheck{}, err
+	}
+	rules, _, err := s.openRules(nil)
+	if err != nil {
+		return chain.LockCheck{}, err
+	}
+	scope, _ := s.keys.Scope(scopeName).Get(s.view)
+	return rules.CheckFile(chain.LockQuery{Scope: scopeName, Path: path, Tip: s.getTrunkTip(s.view, scope)})
 }
 
 // locateBranches returns the position of the trunk and of each distinct name.

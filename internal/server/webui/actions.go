@@ -2,7 +2,9 @@ package webui
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -66,7 +68,8 @@ func (s *site) releaseLock(v *visit) error {
 	if len(reply.Released) == 0 {
 		return errLockGone
 	}
-	v.redirectTo("locks", append(v.listFilterPairs(), "done", "released")...)
+	v.setNotice("released")
+	v.redirectTo("locks", v.listFilterPairs()...)
 	return nil
 }
 
@@ -80,10 +83,29 @@ func (s *site) confirmRetract(v *visit) error {
 	if firstIndex < 0 {
 		return api.Refusef(api.CodeNotFound, "Revision %.80q is not an edit of this file, or was already retracted.", v.getField("revision"))
 	}
+	request := api.RetractRequest{
+		Scope: overview.Scope, Path: overview.Path, Revision: links[firstIndex].Revision, ExpectedHead: links[len(links)-1].Revision,
+	}
+	voided, digest, err := s.previewRetract(v, request)
+	if err != nil {
+		return err
+	}
 	return v.render("retract", "Retract these edits?", struct {
-		Scope, Path, FirstRevision, HeadRevision string
-		Links                                    []api.Link
-	}{overview.Scope, overview.Path, links[firstIndex].Revision, links[len(links)-1].Revision, links[firstIndex:]})
+		api.RetractRequest
+		Voided []api.VoidedEdits
+		Digest string
+	}{request, voided, digest})
+}
+
+// previewRetract returns all edits that request voids, with those of sidecars and of the other halves of moves, and a digest of them.
+func (s *site) previewRetract(v *visit, request api.RetractRequest) (voided []api.VoidedEdits, digest string, err error) {
+	request.DryRun = true
+	preview, err := s.Repo.Retract(v.ctx, v.identity, request)
+	hash := sha256.New()
+	for _, edits := range preview.Voided {
+		fmt.Fprintf(hash, "%s %q\n", edits.Revision, edits.Paths)
+	}
+	return preview.Voided, hex.EncodeToString(hash.Sum(nil)), err
 }
 
 func (s *site) retractLinks(v *visit) error {
@@ -94,9 +116,14 @@ func (s *site) retractLinks(v *visit) error {
 	if request.Reason == "" && v.page.role >= state.RoleWrite {
 		return explain.RefuseBlankReason()
 	}
+	// After an error of the preview, the retract gives its own refusal, or the first outcome of a repeated form.
+	if _, digest, err := s.previewRetract(v, request); err == nil && digest != cmp.Or(v.getField("digest"), digest) {
+		return api.Refusef(api.CodeConflict, "This retract would now void other edits than its page showed. Look at the chain again.")
+	}
 	if _, err := s.Repo.Retract(v.ctx, v.getConfirmedRequest(), request); err != nil {
 		return err
 	}
-	v.redirectTo("chain", "scope", request.Scope, "path", request.Path, "done", "retracted")
+	v.setNotice("retracted")
+	v.redirectTo("chain", "scope", request.Scope, "path", request.Path)
 	return nil
 }

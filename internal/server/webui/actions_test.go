@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/testing/testcluster"
@@ -26,8 +27,48 @@ func TestConfirmationSurvivesASignInAndARepetition(t *testing.T) {
 	require.Regexp(t, `name="next" value="[^"]*/release\?[^"]*id=`+lockID, page)
 	for range 2 {
 		response, _ = s.fetchPage("admin", s.getPageURL("a", "release"), form, nil) //nolint:bodyclose // fetchPage closes it.
-		require.Equal(t, Root+s.Name+"/locks?done=released&user=bob", response.Header.Get("Location"))
+		require.Equal(t, Root+s.Name+"/locks?user=bob", response.Header.Get("Location"))
 	}
 	response, _ = s.fetchPage("", cluster.GetReplica("a").URL+Root+"sign-in", nil, nil) //nolint:bodyclose // fetchPage closes it.
 	require.Equal(t, Root, response.Header.Get("Location"))
+}
+
+func TestRetractPageShowsBothHalvesOfAMoveAndItsNoticeAppearsOnce(t *testing.T) {
+	t.Parallel()
+	const destination = "Content/Maps/Port.umap"
+	cluster := testcluster.GetShared(t)
+	s := newStudio(t, cluster, cluster.NewRepository())
+	bob := s.resetBranch("bob", "rename", "main")
+	s.lockPaths("bob", "rename", mapPath)
+	bob.RunGit("mv", mapPath, destination)
+	bob.RunGit("commit", "-m", "Rename the harbor")
+	bob.RunGit("push", "-o", "unlock")
+
+	b := s.signIn("admin", s.getPageURL("a", "chain?scope=default&path="+mapPath))
+	b.requireTextContains("#lane-selection", "Other branches can be behind")
+	b.navigate(http.StatusOK, click("tbody .action"))
+	b.requireText("li li", mapPath+" | "+destination)
+
+	s.lockPaths("bob", "rename", destination)
+	bob.CommitFile(destination, "an edit that the page has not shown")
+	bob.RunGit("push", "-o", "unlock")
+	b.navigate(http.StatusConflict, typeInto("reason", "Wrong name"), click("#confirm"))
+
+	b.navigate(http.StatusOK, chromedp.Navigate(s.getPageURL("a", "chain?scope=default&path="+destination)))
+	b.navigate(http.StatusOK, click("tbody .action"))
+	b.navigate(http.StatusOK, typeInto("reason", "Wrong edit"), click("#confirm"))
+	b.requireText("[role=status], h1", "The edits were retracted. | "+destination)
+	b.navigate(http.StatusOK, chromedp.Reload())
+	b.requireText("[role=status], h1", destination)
+}
+
+func TestChainPageSaysWhyAFileHasNoChain(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	s := newStudio(t, cluster, cluster.NewRepository())
+	for path, expected := range map[string]string{
+		"Maps/Typo.umap": "has no such file", "typo.txt": "has no such file", "README.md": "is mergeable", mapPath: "has no edit in this scope yet",
+	} {
+		require.Contains(t, s.requireStatus(http.StatusOK, "bob", "chain?scope=default&path="+path, nil, nil), expected, path)
+	}
 }

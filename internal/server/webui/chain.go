@@ -66,11 +66,11 @@ func (s *site) showChain(v *visit) error {
 		return err
 	}
 	content := struct {
-		api.Chain
+		repo.ChainOverview
 		Diagram *diagram
 		Rows    []linkRow
 		Pager   pager
-	}{Chain: overview.Chain}
+	}{ChainOverview: overview}
 	if overview.Base != nil {
 		links := slices.Insert(overview.Links, 0, *overview.Base)
 		headIndex := findHeadIndex(links)

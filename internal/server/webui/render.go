@@ -67,9 +67,6 @@ var navigation = []navigationItem{
 	{"diverged", "Diverged refs"}, {"audit", "Audit log"}, {"replicas", "Replicas"},
 }
 
-// notices are the confirmations that a redirect can select with "done".
-var notices = map[string]string{"released": "The lock was released.", "retracted": "The edits were retracted."}
-
 // page is the data of every template.
 type page struct {
 	// Name is the template's name.
@@ -92,7 +89,7 @@ func (p page) CanUndo(owner string) bool {
 
 // render fails only before it has written anything.
 func (v *visit) render(name, title string, content any) error {
-	v.page.Name, v.page.Title, v.page.Content, v.page.Notice = name, title, content, notices[v.getField("done")]
+	v.page.Name, v.page.Title, v.page.Content, v.page.Notice = name, title, content, v.takeNotice()
 	var html bytes.Buffer
 	if err := templates.ExecuteTemplate(&html, name+".html", v.page); err != nil {
 		return err
@@ -156,7 +153,6 @@ func selectPage[Row any](v *visit, pageNumber int, leadingRows []Row, rowCount i
 	formatPageLink := func(number int) string {
 		query := maps.Clone(v.request.Form)
 		query.Set("page", strconv.Itoa(number))
-		query.Del("done")
 		return "?" + query.Encode()
 	}
 	links := pager{FirstRow: min(start+1, end), LastRow: end, RowCount: rowCount}
