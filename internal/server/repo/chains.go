@@ -49,7 +49,7 @@ func (s *session) resolveFile(file ChainQuery) (state.FileID, error) {
 
 // readChain includes the session's own writes.
 func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error) {
-	if err := s.requireRecordedMoves(); err != nil {
+	if err := s.requireMigration(); err != nil {
 		return api.Chain{}, err
 	}
 	file, exists := id.Record().Get(s.reader)

@@ -170,7 +170,7 @@ func (l ledger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, 
 }
 
 func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
-	if err := l.requireRecordedMoves(); err != nil {
+	if err := l.requireMigration(); err != nil {
 		return chain.Record{}, false, err
 	}
 	if l.recordReadCount++; l.recordReadCount%recordsPerBulkStep == 0 {

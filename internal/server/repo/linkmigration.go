@@ -27,7 +27,7 @@ const (
 	migrationBatchSize = 2_000
 )
 
-var errMovesNotRecorded error = api.Refusef(api.CodeUnavailable,
+var errNotMigrated error = api.Refusef(api.CodeUnavailable,
 	"The server is still migrating the repository's chains after an upgrade or a restore. Nothing was changed.\n"+
 		"Repeat the command in a minute.")
 
@@ -49,37 +49,37 @@ func (s *replicaData) isMigrated(view *state.View, repository string) bool {
 	return true
 }
 
-// requireRecordedMoves returns errMovesNotRecorded if the session could decide a request from links without their
+// requireMigration returns errNotMigrated if the session could decide a request from links without their
 // moves. Without a majority nothing is decided, and reads and provisional pushes must continue. A read must not
 // complete a pending recovery either.
-func (s *session) requireRecordedMoves() error {
+func (s *session) requireMigration() error {
 	if s.mayReadLinks || s.isMigrated(s.view, s.request.Repository) ||
 		s.txn == nil && (!s.getStatus().HasQuorum || s.getStatus().IsRecoveryPending) {
 		s.mayReadLinks = true
 		return nil
 	}
-	return errMovesNotRecorded
+	return errNotMigrated
 }
 
-// waitForRecordedMoves returns when repository is migrated, or else after migrationTimeout.
-func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
-	isRecorded := func() (isRecorded bool) {
+// waitForMigration returns when repository is migrated, or else after migrationTimeout.
+func (s *Service) waitForMigration(ctx context.Context, repository string) {
+	isDone := func() (isDone bool) {
 		err := s.database.Read(func(view *state.View) error {
-			isRecorded = s.isMigrated(view, repository)
+			isDone = s.isMigrated(view, repository)
 			return nil
 		})
-		return isRecorded || err != nil // The request's own read reports the error.
+		return isDone || err != nil // The request's own read reports the error.
 	}
-	if isRecorded() {
+	if isDone() {
 		return
 	}
 	if s.completeRecovery(ctx) != nil {
-		return // The request is refused with errMovesNotRecorded.
+		return // The request is refused with errNotMigrated.
 	}
 	defer budget.Pause(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, migrationTimeout)
 	defer cancel()
-	for ticks := time.Tick(migrationInterval); ctx.Err() == nil && !isRecorded(); {
+	for ticks := time.Tick(migrationInterval); ctx.Err() == nil && !isDone(); {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -87,8 +87,8 @@ func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 	}
 }
 
-// runMoveMigration migrates each repository that needs it while this replica leads.
-func (s *Service) runMoveMigration() {
+// runLinkMigration migrates each repository that needs it while this replica leads.
+func (s *Service) runLinkMigration() {
 	s.runPeriodically(migrationInterval, "migrate the chains of an earlier release", func() error {
 		if status := s.getStatus(); status.Leader != status.Name || !status.HasQuorum {
 			return nil

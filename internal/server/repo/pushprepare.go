@@ -54,7 +54,7 @@ func (s *Service) preparePush(
 	if !s.getStatus().HasQuorum {
 		return nil
 	}
-	s.waitForRecordedMoves(ctx, request.Repository)
+	s.waitForMigration(ctx, request.Repository)
 	tips := listNewTips(attempt.commands)
 	// A client sends no commit that another replica has advertised.
 	absentTips := slices.DeleteFunc(slices.Clone(tips), attempt.incoming.HasObject)

@@ -158,7 +158,7 @@ func New(config Config) (*Service, error) {
 	service.background.Go(service.runOutcomeExpiry)
 	service.background.Go(func() { service.runExpiry(stageExpiryInterval, "drop abandoned stages", service.database.DropStages) })
 	service.background.Go(func() { service.runExpiry(queueExpiryInterval, "drop lapsed wait queues", service.database.DropQueues) })
-	service.background.Go(service.runMoveMigration)
+	service.background.Go(service.runLinkMigration)
 	service.background.Go(service.runReplicaFencing)
 	service.background.Go(service.runWithdrawals)
 	return service, nil
@@ -195,7 +195,7 @@ type session struct {
 	staged *stagedSubmit
 	// recordReadCount counts the calls of ledger.GetRecord.
 	recordReadCount int
-	// mayReadLinks caches requireRecordedMoves.
+	// mayReadLinks caches requireMigration.
 	mayReadLinks bool
 	// trunks are those of the scopes that ledger.GetScope has returned.
 	trunks []trunk
