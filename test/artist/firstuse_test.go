@@ -23,16 +23,16 @@ func (s *studio) requireBase() {
 	require.NoError(s.t, err)
 }
 
-// joinWithDefaults is join for a user whose first command runs setup, which the tests' configuration turns off.
-func (s *studio) joinWithDefaults(user string) artist {
-	joined := s.join(user, "a")
+// joinWithDefaults is join for bob, whose first command runs setup, which the tests' configuration turns off.
+func (s *studio) joinWithDefaults() artist {
+	joined := s.join("bob", "a")
 	joined.RunGit("config", "--global", "--unset", "causal.autosetup")
 	return joined
 }
 
 func TestStockCloneCannotLockAStaleFileAfterAFetch(t *testing.T) {
 	s := newStudioRequiringBase(t)
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	s.joinWithClone("alice", "a").edit(harbor, "harbor v1")
 	bob.RunGit("fetch")
 
@@ -46,7 +46,7 @@ func TestStockCloneCannotLockAStaleFileAfterAFetch(t *testing.T) {
 
 func TestFirstCommandSetsTheCloneUp(t *testing.T) {
 	s := newStudioRequiringBase(t)
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 
 	require.Contains(t, bob.runCausal("status"), "now set up")
 
@@ -56,7 +56,7 @@ func TestFirstCommandSetsTheCloneUp(t *testing.T) {
 }
 
 func TestSetupOfAFirstCommandThatIsOfflineIsRepeatedByTheNext(t *testing.T) {
-	bob := newStudioRequiringBase(t).joinWithDefaults("bob")
+	bob := newStudioRequiringBase(t).joinWithDefaults()
 	bob.goOffline()
 	require.NotContains(t, bob.runCausal("status"), "set up")
 
@@ -67,7 +67,7 @@ func TestSetupOfAFirstCommandThatIsOfflineIsRepeatedByTheNext(t *testing.T) {
 
 func TestFirstCommandDoesNotStoreATokenFromTheEnvironment(t *testing.T) {
 	s := newStudioRequiringBase(t)
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	credentialPath := filepath.Join(bob.Home, ".git-credentials")
 	require.NoError(t, os.Remove(credentialPath))
 
@@ -80,7 +80,7 @@ func TestFirstCommandDoesNotStoreATokenFromTheEnvironment(t *testing.T) {
 func TestFirstCommandNoticesAnEarlierSaveOverAPlaceholder(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
 		s.requireBase()
-		bob := s.joinWithDefaults("bob")
+		bob := s.joinWithDefaults()
 		s.joinWithClone("alice", "a").edit(crate, "crate v1")
 		bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
 		bob.WriteFile(crate, "unrelated")
@@ -96,7 +96,7 @@ func TestFirstCommandNoticesAnEarlierSaveOverAPlaceholder(t *testing.T) {
 
 func TestFirstCommandNoticesAnEarlierSaveOutsideTheSparseCheckout(t *testing.T) {
 	s := newStudioRequiringBase(t)
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	bob.RunGit("sparse-checkout", "set", "Maps")
 	bob.WriteFile(crate, "unrelated")
 	bob.RunGit("add", "--sparse", crate)
@@ -109,7 +109,7 @@ func TestFirstCommandNoticesAnEarlierSaveOutsideTheSparseCheckout(t *testing.T) 
 
 func TestFirstCommandAcceptsAnEarlierEditOfAFileThatTheCloneHad(t *testing.T) {
 	s := newStudioRequiringBase(t)
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	bob.CommitFile(crate, "crate v1")
 	bob.runCausal("lock", crate)
 
@@ -124,7 +124,7 @@ func TestFirstCommandNoticesAConflictThatAnUncommittedEditResolved(t *testing.T)
 	alice := s.joinWithClone("alice", "a")
 	alice.CommitFile(binaryPath, "\x00v0")
 	alice.RunGit("push")
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	alice.edit(binaryPath, "\x00v1")
 	alice.edit(binaryPath, "\x00v2")
 	bob.CommitFile(binaryPath, "\x00v1")

@@ -97,7 +97,7 @@ func TestStatusDoesNotUseTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
 func TestCloneWithoutSetupCannotLockInTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
 	s := newStudioRequiringBase(t)
 	s.pushFixOfRelease()
-	bob := s.joinWithDefaults("bob")
+	bob := s.joinWithDefaults()
 	bob.RunGit("switch", "-c", "fix")
 
 	bob.runCure(bob.RunExpectingFailure("git causal setup", "git", "lfs", "lock", harbor))

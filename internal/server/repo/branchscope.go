@@ -149,14 +149,13 @@ func (s *Service) FindParentBranch(
 // findDivergedNamesake returns the caller's diverged push to a branch named name in another scope than scope, or nil.
 // A cut-off office has then created that branch while another office created the server's, and both are the upstream of their creators' branches.
 func (s *session) findDivergedNamesake(name, scope string) *api.DivergedRef {
-	// Refs are in memory, so the usual lock request reads no record here.
-	for range s.keys.Refs(DivergedPrefix).Scan(s.view) {
-		for diverged := range s.keys.DivergedRefs(s.request.Caller.Name).Scan(s.view) {
-			if diverged.Branch == name && diverged.Scope != "" && diverged.Scope != scope {
-				return &diverged
-			}
+	if _, hasDiverged := s.keys.DivergedBranch(s.request.Caller.Name, name).Get(s.reader); !hasDiverged {
+		return nil
+	}
+	for diverged := range s.keys.DivergedRefs(s.request.Caller.Name).Scan(s.view) {
+		if diverged.Branch == name && diverged.Scope != "" && diverged.Scope != scope {
+			return &diverged
 		}
-		break
 	}
 	return nil
 }

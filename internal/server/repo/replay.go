@@ -266,6 +266,7 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 		}
 		s.recordPushers(commits, attempt.options)
 		s.keys.DivergedRef(entry.User, name).Put(s.txn, diverged)
+		s.keys.DivergedBranch(entry.User, diverged.Branch).Put(s.txn, state.Marker{})
 		if _, err := checkRole(s.txn, s.request, state.RoleWrite); err != nil {
 			if err := objects.recordUnauthorizedCommits(update, commits, diverged); err != nil {
 				return nil, err

@@ -197,6 +197,11 @@ func (r RepositoryKeys) DivergedRef(author, name string) Key[api.DivergedRef] {
 	return Key[api.DivergedRef]{joinKey(tableDiverged, string(r), author, name)}
 }
 
+// DivergedBranch exists if a push of author to the branch with this name has ever diverged. It spares a lock request a scan of DivergedRefs.
+func (r RepositoryKeys) DivergedBranch(author, branch string) Key[Marker] {
+	return r.epoch("diverged", author, branch)
+}
+
 // DivergedRefs is the range of an author's diverged refs, or of all if author is empty.
 func (r RepositoryKeys) DivergedRefs(author string) Range[api.DivergedRef] {
 	if author == "" {

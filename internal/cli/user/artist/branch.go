@@ -50,7 +50,7 @@ func describeUnfinished(operation string) string {
 
 // findBranch returns the current branch as the server knows it. For a branch that it does not know,
 // or whose name a branch of another scope has, the result is a pushed branch of the scope that it would join.
-func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) { //nolint:unparam // It has the results of GetBranch.
+func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
 	return s.findNamedBranch(ctx, s.workingCopy.Branch)
 }
 
