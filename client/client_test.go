@@ -238,3 +238,19 @@ func TestAttemptTimeoutGrowsWithTheSizeOfARelease(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestDownloadThatEndsEarlyIsNotCalledUnreachable(t *testing.T) {
+	var url string
+	url = startReplica(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			fmt.Fprintf(writer, `{"objects":[{"oid":"0","size":2,"actions":{"download":{"href":"%s/object"}}}]}`, url)
+			return
+		}
+		writer.Header().Set("Content-Length", "2")
+		fmt.Fprint(writer, "1")
+	})
+	err := newClient(t, client.Config{ReplicaURLs: []string{url}}).DownloadObject(t.Context(), client.Object{OID: "0", Size: 2}, io.Discard)
+	require.ErrorContains(t, err, "found its copy corrupt")
+	require.NotContains(t, err.Error(), "cannot reach")
+	require.True(t, client.IsRetryable(err))
+}

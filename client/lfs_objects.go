@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
 
@@ -107,6 +110,10 @@ func (c *Client) SendObject(ctx context.Context, action Action, object Object, c
 	return response.Body.Close()
 }
 
+// errIncompleteDownload names both causes, because a replica finds a copy corrupt only once it has sent most of it.
+var errIncompleteDownload = errors.New("the download ended early, because the connection broke or the replica found its copy corrupt, " +
+	"which it then logs and repairs; try again")
+
 // DownloadObject writes an object's content to destination and verifies its
 // hash. After an error, destination may have received wrong or partial content.
 func (c *Client) DownloadObject(ctx context.Context, object Object, destination io.Writer) error {
@@ -124,8 +131,10 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, destination 
 	}
 	defer func() { _ = response.Body.Close() }()
 	sum, err := copyAndHash(destination, response.Body, object.Size+1)
-	if err != nil {
-		return &TransportError{Cause: err}
+	if _, isLocal := errors.AsType[*fs.PathError](err); isLocal {
+		return err
+	} else if err != nil {
+		return &TransportError{Cause: fmt.Errorf("LFS object %s: %w (%w)", object.OID, errIncompleteDownload, err)}
 	}
 	if digest := hex.EncodeToString(sum); digest != object.OID {
 		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, digest)

@@ -42,6 +42,9 @@ func (e *TransportError) Error() string {
 	if e.IsOutcomeUnknown {
 		return "the server did not reply, so the request may or may not have taken effect: " + e.Cause.Error()
 	}
+	if errors.Is(e.Cause, errIncompleteDownload) {
+		return e.Cause.Error()
+	}
 	if certificate := findExpiredCertificate(e.Cause); certificate != nil {
 		return fmt.Sprintf("the server's TLS certificate expired at %s; ask an admin to renew it, unless this computer's clock (%s) is wrong: %v",
 			certificate.NotAfter.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339), e.Cause)
