@@ -10,6 +10,9 @@
 
 **Failed attempt.** The test for content from another scope takes a version that no parent has for external. It now gets the parent's version.
 
-**Left.** A branch that deletes an asset and creates it again, while the trunk moves it, has a new file at the old path. A first import has no links for the trunk's history, which could tell the two apart.
+**A recreated file.** A branch that deleted an asset and created it again, while the trunk moved it, had a new file at the old path, and both paths could be locked. A first import
+has no links for the trunk's history, so content cannot tell that from a new file. Ancestry can: a create on top of an absent head is a fork if a merge base of the create and the commit that lacks the
+file still has it. That also reports a path that was reused after its move was squashed, which is a false fork, but adopts nothing wrong.
 
-**Tests.** `import_reports_an_edit_that_followed_the_first_of_two_trunk_moves` in `imports.txtar`. `known_issue_import_adopts_a_recreated_file_that_the_trunk_has_moved` fails once the rest is fixed.
+**Tests** in `imports.txtar`: `import_reports_an_edit_that_followed_the_first_of_two_trunk_moves`, and for K30 `import_reports_a_recreated_file_that_the_trunk_has_moved` and
+`import_reports_a_recreated_file_that_another_branch_has_moved`.

@@ -22,13 +22,13 @@
 
 **Test.** `known_issue_import_reports_a_branch_whose_successor_the_trunk_has_squashed`.
 
-## Open: a squash of two consecutive moves
+## A squash of two consecutive moves
 
 **Symptom.** The trunk moves `f` to `g`, B moves `g` to `h`, and A, which still has `f`, squashes B. The import reports `h` as forked and adopts B's delete of `g`, so the trunk cannot lock `g`.
 
 **Cause**, by reading. A is checked first, and its move from `f` to `h` looks like a rival of the trunk's. B's move then only carries `h`, and its delete becomes a link without a move.
-No fix was tried: it has to tell this history from two rival moves.
 
-**Cure.** Locking `h` on the trunk and merging B is refused, with the cause `discards`. After a retract of B's delete, the trunk can lock both paths and push the move.
+**Fix (K65).** A fork of a move's source already forked its destination, and now a fork of the destination also forks the source. So the delete is never adopted alone, and the trunk can lock `g`.
+The fork is still reported, since nothing recorded tells this history from two rival moves.
 
-**Test.** `known_issue_import_reports_a_squash_of_two_consecutive_moves`, which also runs the cure.
+**Test.** `import_adopts_no_half_of_a_move_that_a_squash_has_from_another_source`, which also runs the cure.

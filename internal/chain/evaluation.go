@@ -18,6 +18,8 @@ type evaluation struct {
 	landedEdits map[importedEdit]bool
 	// hiddenDestinations has, in an import, where each file went that is linked as a delete although another commit shows its move.
 	hiddenDestinations map[FileID][]departure
+	// hiddenSources is its inverse.
+	hiddenSources map[FileID][]departure
 	// squashedEdits has, in an import, the edits that a landed edit was made on top of. They cannot become links either.
 	squashedEdits orderedSet[importedEdit]
 	// splitMoves has, in an import, the moves whose destination became a link although their source was refused.

@@ -50,6 +50,7 @@ func (r Rules) PlanImport(push Push, assignments ...ScopePattern) (*ImportPlan, 
 	push.Pusher = importPusher
 	run := &importer{evaluation: newEvaluation(r, push)}
 	run.isImport, run.landedEdits, run.hiddenDestinations = true, map[importedEdit]bool{}, map[FileID][]departure{}
+	run.hiddenSources = map[FileID][]departure{}
 	batches, err := run.groupBranches(branches)
 	if err != nil {
 		return nil, err
@@ -245,6 +246,9 @@ func (i *importer) settleForks() ([]Fork, error) {
 		return nil, err
 	}
 	i.addSplitMoveDepartures()
+	if err := i.addVacatedPathDepartures(); err != nil {
+		return nil, err
+	}
 	var forks []Fork
 	indexes := map[FileID]int{}
 	// addBrokenMoveDepartures appends to departures.
@@ -254,9 +258,9 @@ func (i *importer) settleForks() ([]Fork, error) {
 			if err := i.addBrokenMoveDepartures(found); err != nil {
 				return nil, err
 			}
-			for _, destination := range i.hiddenDestinations[found.file] {
-				destination.branches = slices.Concat(destination.branches, found.branches)
-				i.departures = append(i.departures, destination)
+			for _, half := range slices.Concat(i.hiddenDestinations[found.file], i.hiddenSources[found.file]) {
+				half.branches = slices.Concat(half.branches, found.branches)
+				i.departures = append(i.departures, half)
 			}
 			branches := i.dropUnlandedLinks(found.file)
 			headBranch, err := i.findHeadBranch(found.file)

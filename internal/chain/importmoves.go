@@ -73,6 +73,8 @@ func (e *evaluation) noteCarriedMoves(step *step) error {
 			case source.record.Head.Content.IsZero() && isPlainBranchEdit(source.record.Head):
 				found := departure{file: destination.file, path: path, branches: []string{step.branch.Branch}}
 				e.hiddenDestinations[source.file] = append(e.hiddenDestinations[source.file], found)
+				found.file, found.path = source.file, source.record.Path
+				e.hiddenSources[destination.file] = append(e.hiddenSources[destination.file], found)
 			default:
 				e.addSplitMove(step, source, destination, path)
 			}

@@ -28,7 +28,7 @@ func (s *Service) checkLFSDirectory(ctx context.Context, repository string, obje
 		return api.Refusef(api.CodeUnavailable, "An object directory of replica %s was unmounted or replaced: mount it and restart the replica.", s.config.Name)
 	}
 	return api.Refusef(api.CodeUnavailable, "The lfs directory of replica %s is not its previous store, and takes no new object until it has the earlier "+
-		"ones: mount its volume and restart it, or upload only those with \"git lfs push --all origin origin/BRANCH\". "+
+		"ones: mount its volume and restart it, or upload only those with \"git lfs push --all origin origin/BRANCH\" in a clone of all history. "+
 		"If they are gone, stop it, delete objectsync/%s in its data directory and start it.",
 		s.config.Name, notesFileName)
 }

@@ -132,8 +132,22 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	}
 	p.messages = append(p.messages, findings...)
 	p.messages = append(p.messages, fmt.Sprintf("Branches: %d. Files with unlanded edits adopted: %d. Forked files: %d. Path clashes: %d.",
-		len(plan.Branches), len(plan.Files), len(plan.Forks), len(plan.Clashes)))
+		len(plan.Branches), countAdoptedFiles(plan), len(plan.Forks), len(plan.Clashes)))
 	return &plan.Plan, nil
+}
+
+// countAdoptedFiles returns the number of files that have a new link from a branch other than a trunk.
+func countAdoptedFiles(plan *chain.ImportPlan) (fileCount int) {
+	isTrunk := map[string]bool{}
+	for _, branch := range plan.Branches {
+		isTrunk[branch.Branch] = branch.IsTrunk
+	}
+	for _, update := range plan.Files {
+		if slices.ContainsFunc(update.Links, func(link chain.Link) bool { return !link.IsBase() && !isTrunk[link.Branch] }) {
+			fileCount++
+		}
+	}
+	return fileCount
 }
 
 // creditCommitAuthors gives the adopted edits of updates the authors and the times of their commits.

@@ -55,6 +55,13 @@ func Run(ctx context.Context, options Options) error {
 	if _, _, err := server.GetRepository(ctx); err != nil {
 		return err
 	}
+	if format, err := readGit(ctx, options.Source, "rev-parse", "--show-object-format"); err != nil {
+		return err
+	} else if format != "sha1" {
+		return fmt.Errorf("%s names its objects by %s, and this server only by sha1; convert it, which changes every commit id:\n"+
+			"  git init --bare --object-format=sha1 NEW\n  git -C SOURCE fast-export --all --signed-tags=strip | git -C NEW fast-import\n"+
+			"Then copy the source's lfs directory into NEW, and import that", options.Source, format)
+	}
 	refspecs, err := listRefspecs(ctx, options)
 	if err != nil {
 		return err

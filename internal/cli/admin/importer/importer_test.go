@@ -257,3 +257,27 @@ func TestImportAcceptsOldEncodingsThatAPushMayNotAdd(t *testing.T) {
 	bob := repository.Clone("bob", "a")
 	require.Equal(t, []string{tip, "notes", "f0"}, []string{bob.GetRevision("HEAD"), bob.ReadFile("docs/notes.txt"), bob.ReadFile("f.umap")})
 }
+
+func TestImportCountsNoEditOfTheTrunkAsAdopted(t *testing.T) {
+	_, source, repeatImport := importAdoptedEdit(t)
+	source.CommitFile("g.umap", "g0")
+	report, err := repeatImport(false)
+	requireReport(t, report, err, "Files with unlanded edits adopted: 0.")
+}
+
+func TestSHA256SourceIsImportedAfterTheAdvisedConversion(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
+	source.RunGit("init", "--initial-branch=main", "--object-format=sha256")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	source.CommitFile("f.umap", "f0")
+
+	_, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+	require.ErrorContains(t, err, "names its objects by sha256")
+	commands := strings.Split(strings.ReplaceAll(err.Error(), "SOURCE", "."), "\n")[1:3]
+	source.Run("sh", "-ec", strings.Join(commands, "\n")+"\ncp -R .git/lfs NEW/")
+	report, err := runImport(t, cluster, repository, importer.Options{Source: source.GetPath("NEW")})
+	requireReport(t, report, err, "The server has every branch")
+	require.Equal(t, "f0", repository.Clone("alice", "a").ReadFile("f.umap"))
+}

@@ -1,0 +1,46 @@
+package chain
+
+import "causal.example/causal/internal/git/oid"
+
+// addVacatedPathDepartures forks each file that a branch fills at a path which another branch has deleted or moved
+// concurrently. An absent path identifies no version, so by content alone that would be a new file on top of the head,
+// and a moved asset would be lockable at both paths.
+func (i *importer) addVacatedPathDepartures() error {
+	for _, file := range i.editedFiles.values {
+		chain, scope := i.chains[file], i.scopes[file.Scope]
+		// removal is the commit of the previous link, if that link lacks the file.
+		removal, removalBranch := scope.TrunkTip, scope.Trunk
+		for _, link := range chain.newLinks {
+			if !link.IsBase() && link.Branch != scope.Trunk && !link.Content.IsZero() && !removal.IsZero() {
+				if isConcurrent, err := i.isConcurrentRemoval(file, removal, link.Revision); err != nil {
+					return err
+				} else if isConcurrent {
+					i.departures = append(i.departures, departure{file: file, path: chain.record.Path, branches: []string{link.Branch, removalBranch}})
+				}
+			}
+			switch {
+			case !link.Content.IsZero():
+				removal = oid.Zero
+			case !link.IsBase():
+				removal, removalBranch = link.Revision, link.Branch
+			}
+		}
+	}
+	return nil
+}
+
+// isConcurrentRemoval reports whether removal lacks file, and a merge base of removal and edit has it.
+func (i *importer) isConcurrentRemoval(file FileID, removal, edit oid.ID) (bool, error) {
+	hasFile := func(commit oid.ID) (bool, error) {
+		at, err := i.readSnapshot(commit, file.Key)
+		return !at.isAbsent(), err
+	}
+	if isPresent, err := hasFile(removal); err != nil || isPresent {
+		return false, err
+	}
+	bases, err := i.findMergeBases(removal, edit)
+	if err != nil {
+		return false, err
+	}
+	return containsMatch(bases, hasFile)
+}
