@@ -13,8 +13,6 @@ func TestMergeWithTextConflictsAdvisesACommitOfAFileThatEqualsItsResult(t *testi
 	carol.runCausal("submit", "-m", "Add the port")
 	bob := studio.joinWithClone("bob", "b")
 	bob.WriteFile(port, "port v1")
-	confirmation := listCures(bob.expectRefusal(exitLocalEdits, "merge", "props"))[1]
-	bob.Run("sh", "-c", confirmation)
 
 	cure := listCures(bob.expectRefusal(exitLocalEdits, "merge", "props"))[0]
 
