@@ -32,47 +32,6 @@ func (s *studio) saveOverPlaceholder(a artist) {
 	a.RunGit("add", crate)
 }
 
-func TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	const largePath = "video.txt"
-	alice.CommitFile(largePath, strings.Repeat("frame\n", 20_000))
-	alice.RunGit("rm", largePath)
-	alice.CommitFile(notes, "newer notes\n")
-	alice.RunGit("push")
-	// The file size limit kills Git at largePath, after it has written notes and before it writes the index.
-	_, err := alice.TryRun("sh", "-c", "ulimit -c 0; ulimit -f 32; git switch --detach HEAD~")
-	require.Error(t, err)
-	alice.Run("rm", ".git/index.lock", largePath)
-	alice.expectFile(notes, seededNotes)
-	alice.WriteFile("other.txt", "other\n")
-
-	alice.runWronglyAccepted("causal", "submit", "-m", "Add another file")
-
-	published := s.join("bob", "a").ReadFile(notes)
-	testcluster.FailIfFixed(t, published == "newer notes\n", published)
-	require.Equal(t, seededNotes, published)
-}
-
-func TestKnownIssueSubmitPublishesAnInterruptedSwitchThatLooksLikeTheUsersWork(t *testing.T) {
-	runForEachCommand(t, func(s *studio, command string) {
-		alice := s.joinWithClone("alice", "a")
-		alice.CommitFile(notes, "newer notes\n")
-		alice.CommitFile(readme, "newer readme\n")
-		alice.RunGit("push")
-		alice.killAfterIndexWrite("switch", "--detach", "HEAD~2")
-		alice.WriteFile("other.txt", "other\n")
-		alice.Run("sh", "-c", "rm -f .git/FETCH_HEAD && "+command)
-
-		alice.runWronglyAccepted("causal", "submit", "-m", "Add another file")
-
-		s.expectPushed("main", notes, seededNotes)
-	},
-		"git add other.txt",
-		// A switch that is killed between two files leaves the same state.
-		"git reset")
-}
-
 func TestKnownIssueStockPruneWithoutSetupDeletesAnUnpushedEdit(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
 	alice.runCausal("lock", harbor)

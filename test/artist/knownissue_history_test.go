@@ -12,16 +12,6 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-func TestKnownIssuePushWithoutSetupPublishesAnUneditedCarry(t *testing.T) {
-	s := addPropsBranch(newStudio(t))
-	bob := s.join("bob", "a")
-	bob.runCausal("lock", "--sync", harbor)
-
-	bob.runWronglyAccepted("push")
-
-	s.expectPushed("main", harbor, "harbor v1")
-}
-
 func TestKnownIssueEditThatIsAmendedIntoACarryAndRebasedIsRefused(t *testing.T) {
 	s := newCarryStudio(t)
 	bob := s.joinWithClone("bob", "a")
@@ -37,23 +27,6 @@ func TestKnownIssueEditThatIsAmendedIntoACarryAndRebasedIsRefused(t *testing.T) 
 	bob.expectFile(harbor, "harbor v2")
 	bob.submitRescuedEdit(output, harbor)
 	s.expectPushed("main", harbor, "harbor v2")
-}
-
-func TestKnownIssueSubmitTakesAnAbortedCommitForAnInterruptedSwitch(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.RunGit("branch", "old")
-	alice.CommitFile(notes, "newer notes\n")
-	alice.RunGit("push")
-	alice.WriteFile(notes, seededNotes)
-	alice.RunGit("add", notes)
-	alice.RunExpectingFailure("empty commit message", "git", "commit", "--message=")
-
-	output, err := alice.TryRun("git", "causal", "submit", "-m", "Restore the notes")
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	alice.Run("sh", "-c", listCures(output)[1])
-	s.expectPushed("main", notes, seededNotes)
 }
 
 func TestKnownIssueTraceWithoutSetupPrintsTheEncodedToken(t *testing.T) {

@@ -131,17 +131,3 @@ func TestKnownIssueTenthChallengeIsFinalWithAConnectionPerRequest(t *testing.T) 
 	testcluster.FailIfFixed(t, status == http.StatusUnauthorized, status)
 	require.Equal(t, http.StatusForbidden, status)
 }
-
-func TestKnownIssueSquashedCarryOfADeletedBranchIsPublishedAfterAStockUnlock(t *testing.T) {
-	s := newCarryStudio(t)
-	s.bob.RunGit("switch", "-c", "side")
-	s.bob.runCausal("lock", "--sync", harbor)
-	s.bob.RunGit("switch", "main")
-	s.bob.edit(docks, "docks v2")
-	s.bob.Run("sh", "-c", "git merge --squash side && git commit -m Squash && git branch -D side")
-	s.bob.RunGit("lfs", "unlock", harbor)
-
-	s.bob.runWronglyAccepted("causal", "submit")
-
-	s.expectPushed("main", harbor, "harbor v1")
-}

@@ -34,7 +34,7 @@ func TestStockPushWithoutSetupPublishesNoCarry(t *testing.T) {
 	s.bob.CommitFile(notes, "bob's notes")
 
 	// The setting bypasses the remote helper, as a clone without setup does.
-	s.bob.RunExpectingFailure("Upgrade it", "git", "-c", "remote.origin.vcs=http", "push")
+	s.bob.RunExpectingFailure("upgrade git-causal", "git", "-c", "remote.origin.vcs=http", "push")
 
 	require.Equal(t, s.mainTip, s.getTip("main"))
 	s.bob.runCausal("unlock", harbor)

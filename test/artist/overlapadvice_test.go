@@ -40,7 +40,7 @@ func TestOverlapAdviceRebasesOnlyUnpublishedCommits(t *testing.T) {
 	carol := s.join("carol", "a")
 	s.bob.RunGit("pull", "--squash", "origin", "props")
 	s.bob.WriteFile(notes, "bob\n")
-	s.bob.runCausal("submit", "-m", "Squash")
+	s.bob.runCausal("submit", "--land", "-m", "Squash")
 
 	for expectedCommand, user := range map[string]artist{"git causal merge main": s.alice, "git pull --rebase origin main": carol} {
 		user.CommitFile(notes, "unpublished\n")

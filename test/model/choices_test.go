@@ -117,6 +117,7 @@ func (o *oracle) recordChoices(change transition) {
 		for asset := range o.listRelatedAssets(change.advice.refusal + command) {
 			o.copies.addDuplicates(state.files, change.oldState.files, asset, o.world.getStepID())
 		}
+		o.recordCopiesOfUnmergedFiles(change)
 	}
 	if strings.Contains(command, "causal retract") {
 		o.recordRetractions()
@@ -130,6 +131,24 @@ func (o *oracle) recordChoices(change transition) {
 	}
 	for _, path := range change.actor.listConflicts() {
 		o.recordRecreatedCode(path, state.files[path])
+	}
+}
+
+// recordCopiesOfUnmergedFiles accepts as a copy each file that the user restored with "keep both", if the question
+// named a path at which only another branch has that asset so far. A later merge gives the working tree both.
+func (o *oracle) recordCopiesOfUnmergedFiles(change transition) {
+	files := change.actor.state.files
+	for path := range change.oldState.files.listChangedPaths(files) {
+		asset := files[path].asset
+		isNamedOnTip := slices.ContainsFunc(sharedBranches, func(branch string) bool {
+			tip := o.world.tips[branch]
+			return tip != "" && slices.ContainsFunc(o.world.observer.readCommit(tip).files.listPaths(asset), func(other string) bool {
+				return other != path && strings.Contains(change.advice.refusal, " the same asset as "+other+".")
+			})
+		})
+		if asset != "" && len(files.listPaths(asset)) == 1 && isNamedOnTip {
+			o.copies.addCopy(files, path, o.world.getStepID())
+		}
 	}
 }
 

@@ -50,5 +50,5 @@ func TestMigrationFinishesWithoutEvidenceThatEveryReplicaLost(t *testing.T) {
 	commitFileOf(carol, "origin/props-moves", "props/Content/Door.umap")
 	carol.RunExpectingFailure("Hatch.umap", "git", "push")
 	commitFileOf(carol, "origin/props-moves", "props/Content/Crate.umap")
-	carol.RunGit("push")
+	carol.RunGit("push", "-o", "land")
 }

@@ -22,7 +22,7 @@ func (f *fixture) continueMoves(shell *testcluster.Shell, project string) {
 	}
 	for _, name := range []string{"Rock", "Laser"} {
 		commitFileOf(shell, branch, directory+name+".umap")
-		shell.RunGit("push")
+		shell.RunGit("push", "-o", "land")
 	}
 
 	// The retracted move binds nobody, and its destination cannot return as a second copy without a lock.
@@ -35,7 +35,7 @@ func (f *fixture) continueMoves(shell *testcluster.Shell, project string) {
 
 	shell.RunGit("merge", "--squash", branch)
 	shell.RunGit("commit", "--message", "Squash "+branch)
-	shell.RunGit("push")
+	shell.RunGit("push", "-o", "land")
 	require.Equal(f.t, project+" crate\n", shell.ReadFile(directory+"Crate.umap"))
 	editFile(shell, directory+"Hatch.umap", "an edit after the move of "+project)
 }

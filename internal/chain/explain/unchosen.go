@@ -33,5 +33,5 @@ func refuseUnchosenEdit(violation chain.Violation, link *api.Link) *api.Refusal 
 		DescribeUnchosenEdit(violation.Path, violation.Branch, link), DescribeLink(link), omitAdvice,
 		"Or land it on purpose, which cannot be retracted:  git push "+options+" origin "+
 			shellescape.Quote(violation.Commit.String()+":"+refPrefix+violation.Branch),
-		"A git-causal that prints this message is too old to land it. Upgrade it.")
+		"If git causal submit printed this, upgrade git-causal: that version cannot land the edit.")
 }

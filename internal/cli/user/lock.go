@@ -117,7 +117,9 @@ func (a *application) newSubmitCommand() *cobra.Command {
 With -m, first commit the changes to PATH, or all changes including new files.
 
 An edit that "lock --sync" took from another branch is published only with your own
-edit of it. --land publishes it unedited: that of PATH, or of every file that you hold.`,
+edit of it. --land publishes it unedited: that of PATH, or of every file that you hold.
+A trunk also needs --land for another user's unlanded edit that stock Git has put into
+your commits, as by a squash.`,
 		RunE: withResult(a, renderSubmit, func(ctx context.Context, session *artist.Session, paths []string) (artist.SubmitResult, error) {
 			options.Paths = paths
 			result, err := session.Submit(ctx, options)
