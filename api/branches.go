@@ -24,6 +24,9 @@ type RegisterBranchRequest struct {
 	Parent string `json:"parent,omitempty"`
 	// BaseRevision is the branch's newest pushed ancestor.
 	BaseRevision string `json:"base_revision"`
+	// BranchesAtBase names, separated by spaces, all other branches that the clone has exactly at BaseRevision. It is
+	// empty if a tag is there too. If one is of the parent scope and none of a release cut there, that release is no choice.
+	BranchesAtBase string `json:"branches_at_base,omitempty"`
 }
 
 // Scope is a set of branches that share locks and chains. A scope is created

@@ -48,6 +48,8 @@ type Sender struct {
 	Upstream string
 	// NewBranch is the checked-out branch if nothing connects it to a pushed branch of its name, or "HEAD" if there is none.
 	NewBranch string
+	// BranchesAtBase is RegisterBranchRequest.BranchesAtBase of NewBranch.
+	BranchesAtBase string
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
@@ -73,6 +75,9 @@ func (s Sender) Encode() string {
 	}
 	if s.NewBranch != "" {
 		values.Set("new", s.NewBranch)
+	}
+	if s.BranchesAtBase != "" {
+		values.Set("at_base", s.BranchesAtBase)
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
@@ -110,7 +115,7 @@ func ParseSender(text string) (Sender, error) {
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
 		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
-		NewBranch: values.Get("new"), ReplicaMicroseconds: replicaMicroseconds,
+		NewBranch: values.Get("new"), BranchesAtBase: values.Get("at_base"), ReplicaMicroseconds: replicaMicroseconds,
 		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }

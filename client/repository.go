@@ -24,7 +24,7 @@ func (c *Client) GetBranch(ctx context.Context, name string) (branch api.Branch,
 // unpushed.Name is empty for a detached HEAD.
 func (c *Client) FindParentBranch(ctx context.Context, unpushed api.RegisterBranchRequest) (parent api.Branch, isStale bool, err error) {
 	return read[api.Branch](ctx, c, c.formatAPIPath("/branch/parent",
-		"name", unpushed.Name, "parent", unpushed.Parent, "base_revision", unpushed.BaseRevision))
+		"name", unpushed.Name, "parent", unpushed.Parent, "base_revision", unpushed.BaseRevision, "branches_at_base", unpushed.BranchesAtBase))
 }
 
 // RegisterBranch fixes the scope of an unpushed branch, so that it can take locks.

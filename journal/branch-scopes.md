@@ -36,9 +36,13 @@ refusal into a lock on a stale file. An Unreal plugin fetches every 30 s.
   upstream. The diverged record names the scope, so locks and submits ask while the user has one.
 - Setup at first use does not by itself protect an edit that was staged before it. The first setup now marks edits of LFS objects that
   the clone lacks, and merges that gave an asset new content.
+- Asking at every cut commit stops ordinary work: after a release is cut, `git switch -c NAME` on `main` asks until `main` moves. So a
+  release does not count at its cut commit if the clone has a ref of the parent scope exactly there, and neither a ref of the release nor a tag.
 
 ## What remains
 
+- That exception is wrong for a user who branches for the release from its cut commit by id, or as `origin/release~N`, while `main` is still there.
+  The command names the scope. A stock push of an unregistered branch does not list the clone's refs, and asks.
 - After `-o scope=NAME` has moved a name, a clone that still has the old branch is refused only until it fetches.
 - A local branch that is deleted and created again counts as the server's while the push record has that name, for up to 90 days.
 - A registration also outlives its local branch. A new one with the same name, upstream and fork point gets its scope without a question.

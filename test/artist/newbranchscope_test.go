@@ -127,6 +127,40 @@ func TestLockAsksIfTheForkPointIsInTwoScopes(t *testing.T) {
 	}
 }
 
+func TestReleaseIsNoChoiceAtItsCutCommitIfOnlyMainHasARefThere(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		command     string
+		isAmbiguous bool
+	}{
+		"only main":             {"true", false},
+		"tag":                   {"git tag --annotate --message Cut v1", true},
+		"local release":         {"git branch release", true},
+		"branch of the release": {"git branch other && git branch --set-upstream-to=origin/release other", true},
+		"main has moved on":     {"git switch main && git commit --allow-empty -m Next && git push && git switch fix", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.Run("sh", "-c", "git causal scope create release && git switch release")
+			alice.submitTextFile("version.txt")
+			bob := s.joinWithClone("bob", "a")
+			bob.Run("sh", "-c", "git switch -c fix && "+test.command)
+
+			if test.isAmbiguous {
+				bob.expectRefusal(exitRefused, "lock", harbor)
+				bob.RunExpectingFailure("could join default or release", "git", "lfs", "lock", harbor)
+				return
+			}
+			require.Contains(t, bob.runCausal("status"), "in scope default")
+			bob.RunGit("lfs", "lock", docks)
+			require.Equal(t, api.DefaultScope, s.getLockScope(docks))
+			bob.RunGit("switch", "-c", "other")
+			require.Contains(t, bob.runCausal("lock", harbor), "scope default")
+		})
+	}
+}
+
 func TestBranchKeepsTheScopeOfItsLocksAfterAReleaseIsCutAtItsForkPoint(t *testing.T) {
 	s := newStudio(t)
 	bob := s.joinWithClone("bob", "a")

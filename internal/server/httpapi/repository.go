@@ -114,6 +114,7 @@ func (h *Handler) getBranch(call *exchange) (api.Branch, bool, error) {
 func (h *Handler) findParentBranch(call *exchange) (api.Branch, bool, error) {
 	return h.config.Repo.FindParentBranch(call.ctx, call.getRepoRequest(), api.RegisterBranchRequest{
 		Name: call.getParameter("name"), Parent: call.getParameter("parent"), BaseRevision: call.getParameter("base_revision"),
+		BranchesAtBase: call.getParameter("branches_at_base"),
 	})
 }
 

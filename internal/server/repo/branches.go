@@ -95,7 +95,8 @@ func (s *session) registerBranch(refName string, body api.RegisterBranchRequest)
 	name := state.GetBranchName(refName)
 	s.keys.Patterns().Require(s.txn)
 	s.keys.FormerBranch(refName).Require(s.txn)
-	scopeName, err := s.chooseScope(rules, name, body.Parent, base)
+	body.Name = name
+	scopeName, err := s.chooseScope(rules, body, base)
 	if err != nil {
 		return s.explainScopeChoice(name, err)
 	}

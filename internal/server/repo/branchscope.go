@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -41,9 +43,32 @@ func (s *session) getNameScope(name string) string {
 	return s.getFormerScope(refName)
 }
 
-// chooseScope returns the scope that the caller's unpushed branch name would join, or a *chain.Refusal. That scope may not exist yet.
-// name may be detachedName, or also the name of an unrelated pushed branch. upstream counts only if it differs from name.
-func (s *session) chooseScope(rules chain.Rules, name, upstream string, base oid.ID) (string, error) {
+// chooseScope returns the scope that the caller's unpushed branch would join, or a *chain.Refusal. That scope may not exist yet.
+// base replaces unpushed.BaseRevision.
+func (s *session) chooseScope(rules chain.Rules, unpushed api.RegisterBranchRequest, base oid.ID) (string, error) {
+	scope, err := s.chooseScopeByHistory(rules, unpushed.Name, unpushed.Parent, base)
+	refusal, isRefusal := errors.AsType[*chain.Refusal](err)
+	if !isRefusal || refusal.Violations[0].Scope != "" || refusal.Violations[0].Commit != base {
+		return scope, err
+	}
+	// A clone can hardly have branched from a release at its cut commit if only the parent scope has a ref there.
+	hasRef := map[string]bool{}
+	for name := range strings.FieldsSeq(unpushed.BranchesAtBase) {
+		hasRef[s.getNameScope(name)] = true
+	}
+	choices := slices.DeleteFunc(slices.Clone(refusal.Violations[0].ScopeChoices), func(name string) bool {
+		stored, _ := s.keys.Scope(name).Get(s.reader)
+		return name != api.DefaultScope && stored.Base == base && !hasRef[name]
+	})
+	if len(choices) == 1 && hasRef[choices[0]] {
+		return choices[0], nil
+	}
+	return "", err
+}
+
+// chooseScopeByHistory is chooseScope without api.RegisterBranchRequest.BranchesAtBase. name may be
+// detachedName, or also the name of an unrelated pushed branch. upstream counts only if it differs from name.
+func (s *session) chooseScopeByHistory(rules chain.Rules, name, upstream string, base oid.ID) (string, error) {
 	upstreamScope := ""
 	if upstream == name {
 		upstream = ""
@@ -127,10 +152,12 @@ func (s *Service) FindParentBranch(
 		if err != nil {
 			return api.Branch{}, err
 		}
-		scope, err := current.chooseScope(rules, unpushed.Name, unpushed.Parent, base)
+		scope, err := current.chooseScope(rules, unpushed, base)
 		if _, exists := current.keys.Scope(scope).Get(current.reader); err == nil && !exists {
 			// A pattern has named a scope that only the first push creates. Until then the history's scope applies.
-			scope, err = current.chooseScope(rules, "", unpushed.Parent, base)
+			unnamed := unpushed
+			unnamed.Name = ""
+			scope, err = current.chooseScope(rules, unnamed, base)
 		}
 		if err != nil {
 			return api.Branch{}, current.explainScopeChoice(unpushed.Name, err)

@@ -18,6 +18,15 @@ import (
 // detachedName is the value of api.Sender.NewBranch for a detached HEAD.
 const detachedName = "HEAD"
 
+// describeSenderBranch returns the registration of sender.NewBranch, without its base revision.
+func describeSenderBranch(sender api.Sender) api.RegisterBranchRequest {
+	unpushed := api.RegisterBranchRequest{Name: sender.NewBranch, BranchesAtBase: sender.BranchesAtBase}
+	if sender.Upstream != sender.NewBranch {
+		unpushed.Parent = sender.Upstream
+	}
+	return unpushed
+}
+
 // FindSenderScope returns the scope of request.Sender.NewBranch, or "" if that is ambiguous or does not exist yet.
 // Git LFS releases the lock of path that it finds there, so FindSenderScope refuses if the caller may mean another one.
 func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevision, path string) (string, error) {
@@ -31,7 +40,7 @@ func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevi
 			return "", err
 		}
 		name := request.Sender.NewBranch
-		scope, err := current.chooseScope(rules, name, request.Sender.Upstream, base)
+		scope, err := current.chooseScope(rules, describeSenderBranch(request.Sender), base)
 		if _, isRefusal := errors.AsType[*chain.Refusal](err); err != nil && !isRefusal {
 			return "", err
 		}
@@ -84,22 +93,21 @@ func (s *session) hasOtherOpenScope(name string) bool {
 // selectLockBranch returns the branch on which to evaluate body. That is the sender's branch
 // if it is unpushed, which is then registered, so that its first push joins the scope of its locks.
 func (s *session) selectLockBranch(body api.LockRequest) (string, error) {
-	name, upstream := s.request.Sender.NewBranch, s.request.Sender.Upstream
+	unpushed := describeSenderBranch(s.request.Sender)
+	name := unpushed.Name
 	if name == "" || name == detachedName || body.BaseRevision == "" || s.getPushedScope(name) != "" {
 		return body.Branch, nil
 	}
-	if upstream == name {
-		upstream = ""
-	}
+	unpushed.BaseRevision = body.BaseRevision
 	refName := getBranchRef(name)
 	registered, _ := s.readBranchRecord(s.txn, refName, s.request.Caller.Name)
-	if registered.Parent == upstream && registered.Base.String() == body.BaseRevision {
+	if registered.Parent == unpushed.Parent && registered.Base.String() == body.BaseRevision {
 		return name, nil
 	}
 	if err := validateRefName(refName); err != nil {
 		return "", err
 	}
-	return name, s.registerBranch(refName, api.RegisterBranchRequest{Parent: upstream, BaseRevision: body.BaseRevision})
+	return name, s.registerBranch(refName, unpushed)
 }
 
 // checkSenderScope refuses to lock paths if the sender's branch shares only its name with a pushed one, unless both have w.scope.
@@ -108,7 +116,7 @@ func (w *workingCopy) checkSenderScope(paths []string) error {
 	if sender.NewBranch == "" || w.getPushedScope(sender.NewBranch) == "" {
 		return nil
 	}
-	scope, err := w.chooseScope(w.rules, sender.NewBranch, sender.Upstream, w.base)
+	scope, err := w.chooseScope(w.rules, describeSenderBranch(sender), w.base)
 	if _, isRefusal := errors.AsType[*chain.Refusal](err); !isRefusal && (err != nil || scope == w.scope) {
 		return err
 	}

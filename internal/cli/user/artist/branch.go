@@ -58,7 +58,7 @@ func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bo
 func (s *Session) findNamedBranch(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
 	unpushed := s.newRegistration(name)
 	if name == "" {
-		return s.server.FindParentBranch(ctx, unpushed)
+		return s.findParentBranch(ctx, &unpushed)
 	}
 	branch, isStale, err = s.early.getBranch(ctx, name)
 	if err == nil && branch.Tip == "" && isRegisteredAs(branch, unpushed) {
@@ -77,11 +77,21 @@ func (s *Session) findNamedBranch(ctx context.Context, name string) (branch api.
 	} else if !isUnpushedBranch(branch, err) {
 		return branch, isStale, err
 	}
-	parent, isParentStale, err := s.server.FindParentBranch(ctx, unpushed)
+	parent, isParentStale, err := s.findParentBranch(ctx, &unpushed)
 	if err == nil && branch.Tip != "" && parent.Scope == branch.Scope {
 		return branch, isStale, nil
 	}
 	return parent, isParentStale, err
+}
+
+// findParentBranch completes unpushed.BranchesAtBase, and returns a pushed branch of the scope that it would join.
+func (s *Session) findParentBranch(ctx context.Context, unpushed *api.RegisterBranchRequest) (parent api.Branch, isStale bool, err error) {
+	if base, parseError := oid.Parse(unpushed.BaseRevision); parseError == nil && unpushed.Parent == "" {
+		if unpushed.BranchesAtBase, err = s.workingCopy.ListBranchesAt(ctx, base, unpushed.Name); err != nil {
+			return parent, false, err
+		}
+	}
+	return s.server.FindParentBranch(ctx, *unpushed)
 }
 
 // newRegistration describes the local branch name to the server. It omits a private
@@ -119,7 +129,7 @@ func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
 		return known, s.refuseNameCollision(ctx, known)
 	}
 	// A replica without a majority refuses a registration only after a timeout. The registration repeats any other refusal.
-	if parent, isStale, err := s.server.FindParentBranch(ctx, request); err == nil && isStale {
+	if parent, isStale, err := s.findParentBranch(ctx, &request); err == nil && isStale {
 		if parent.Scope == known.Scope {
 			return known, nil
 		}

@@ -36,6 +36,9 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	if workingCopy.Branch != "" && workingCopy.GetUpstream(name) != name && (isConnected || !workingCopy.TrackingTip.IsZero()) {
 		sender.Branch = name
 	}
+	if err == nil && !isConnected && workingCopy.GetUpstream(name) == "" {
+		sender.BranchesAtBase, err = workingCopy.ListBranchesAt(ctx, workingCopy.SharedBase, name)
+	}
 	return sender, err
 }
 
