@@ -100,7 +100,7 @@ func TestRebaseOfASquashRemovesTheIntermediatePathOfTwoMoves(t *testing.T) {
 	bob.RunGit("fetch")
 	bob.RunGit("merge", "--squash", "origin/props")
 
-	bob.runCausal("submit", "-m", "Land props")
+	bob.runCausal("submit", "--land", "-m", "Land props")
 
 	require.Equal(t, s.getTip("main"), bob.GetRevision("HEAD"))
 	bob.expectFile(bay, "harbor v0")
