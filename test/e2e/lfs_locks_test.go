@@ -163,6 +163,7 @@ func TestAStockLockListPrintsNoControlCharacters(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	const path = "a\x1b[2J\nb.umap"
 	fixture.AddDeletedFile(path)
+	fixture.Clone("alice", "a") // A lock without a base revision needs a fetch since the delete.
 	fixture.lockPaths("alice", "main", path)
 	require.Contains(t, fixture.Clone("bob", "b").RunGit("lfs", "locks"), "a\ufffd[2J\ufffdb.umap")
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/locks", "").expect(t, http.StatusOK, `"a\u001b[2J\nb.umap"`)
