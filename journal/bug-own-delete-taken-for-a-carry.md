@@ -15,4 +15,4 @@ Nothing is lost, and the refusal offers `git causal submit --land`.
 
 No tree can tell those apart, and a needless refusal with a way on is the lesser bug. `TestSquashOfACarriedDelete…` guard against a repetition.
 
-**Test.** `test/model/testdata/open/push-of-a-delete-that-another-scope-has-carried.steps`.
+**Test.** `test/model/testdata/push-of-a-delete-that-another-scope-has-carried.steps`.

@@ -8,4 +8,4 @@
 
 **Fix.** None was attempted. The same exemption could apply to an added sidecar, but an interrupted switch can also leave one beside a file that the user then saves.
 
-**Test.** `test/model/testdata/open/status-of-a-move-that-another-branch-also-has.steps` is an expected failure.
+**Test.** `test/model/testdata/status-of-a-move-that-another-branch-also-has.steps` passes since [the search for other commits' versions was removed](chosen-landings.md).

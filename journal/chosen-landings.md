@@ -57,3 +57,7 @@ The server's rule is in `chain/scenario/scripts/landings.txtar`. The model test'
 | K74 | `TestSidecarThatAnotherBranchHasAtTheNewPathIsTheUsersMove`, `TestFilesOfAKilledWriteAreNotSubmitted` |
 | N3 | `TestAnotherUsersVersionInTheWorkingTreeIsNotPublished` |
 | N5 | `TestMergeNamesTheUnlandedEditThatItReplacesAndItsAuthorIsTold`, `TestMergeThatKeepsACarriedVersionLands`, `TestStatusAndSubmitAgreeOnAStockMergeThatKeepsACarriedVersion` |
+
+Model seeds 8300012 and 8300054 pass at 120 steps. The first needed a correction of the oracle, which did not count "keep both files"
+as consent if the original arrived in a later merge. Of 21 new seeds of 60 or 80 steps, none broke `landed-unchosen` or refused harmless work.
+Three failed in a rescue or restore of moved assets on an ordinary branch: 9500011, 9500019 and 9500024, at 80 steps.

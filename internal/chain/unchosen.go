@@ -230,7 +230,7 @@ func (c *landingCheck) indexSyncCommit(id oid.ID) error {
 // listConnectedLinks returns first, whose key is in visitedKeys, and the gained links that sidecars and gained moves connect to it.
 func (c *landingCheck) listConnectedLinks(first *gainedLink) ([]*gainedLink, error) {
 	connected := []*gainedLink{first}
-	for index := 0; index < len(connected); index++ { //nolint:intrange // The loop adds to connected.
+	for index := 0; index < len(connected); index++ {
 		keys, err := c.listAdjacentKeys(connected[index])
 		if err != nil {
 			return nil, err

@@ -141,3 +141,16 @@ func TestStockMergeOfAPushedCarryAsks(t *testing.T) {
 
 	s.expectPushed("main", harbor, "harbor v0")
 }
+
+func TestStockSubmitOntoAMovedTrunkLandsACarryByItsAdvice(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.Run("sh", "-c", "git fetch origin props && git checkout FETCH_HEAD -- "+harbor+" && git commit -m Harbor")
+	s.join("carol", "c").edit(crate, "crate v1")
+
+	refusal := s.bob.RunExpectingFailure(unchosenAdvice, "git", "push", "origin", "HEAD:refs/for/main")
+	s.expectPushed("main", harbor, "harbor v0")
+	s.bob.Run("sh", "-c", listCures(refusal)[1])
+
+	s.expectPushed("main", harbor, "harbor v1")
+	s.expectPushed("main", crate, "crate v1")
+}
