@@ -270,7 +270,7 @@ func TestStagedSquashIsNotTakenForASoftResetOfItsCarry(t *testing.T) {
 	bob.Run("sh", "-c", "git fetch && git reset --hard origin/main && git merge --squash origin/props")
 	bob.WriteFile(harbor, "harbor v2")
 
-	bob.RunExpectingFailure("Nothing was pushed", "git", "causal", "submit", "-m", "Land the props")
+	bob.RunExpectingFailure("has a newer edit that your change", "git", "causal", "submit", "-m", "Land the props")
 
 	s.expectPushed("main", harbor, "harbor v0")
 }

@@ -94,7 +94,11 @@ func TestSquashOrPickOfASourcePublishesWhatAnotherBranchCarried(t *testing.T) {
 			bob.runCausal("lock", "--sync", harbor)
 			bob.Run("sh", "-c", "git switch main && "+command)
 
-			bob.runCausal("submit")
+			if name == "squash" {
+				bob.runCausal("submit")
+			} else { // Stock Git records no choice.
+				bob.Run("sh", "-c", listCures(bob.expectRefusal(exitLocalEdits, "submit"))[1])
+			}
 
 			s.expectPushed("main", harbor, "finished")
 		})
