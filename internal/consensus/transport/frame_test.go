@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
 	preamble := buildPreamble()
 	preamble[preambleBytes-1]++
 	err := readPreamble(bytes.NewReader(preamble))
-	if !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 6, expected 5") {
+	if !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), fmt.Sprintf("version %d, expected %d", protocolVersion+1, protocolVersion)) {
 		t.Fatalf("got error %v, expected one that names both versions", err)
 	}
 }

@@ -32,7 +32,7 @@ func Append(text []byte, value any) ([]byte, error) {
 	case []api.Lock:
 		return appendLocks(text, value)
 	case api.LockList:
-		if len(value.Waiters) == 0 {
+		if len(value.Waiters) == 0 && len(value.Replacements) == 0 {
 			text, err := appendLocks(append(text, `{"locks":`...), value.Locks)
 			return append(text, '}'), err
 		}
