@@ -18,3 +18,19 @@ func TestRestoreFindsTheSidecarOfARetractedVersion(t *testing.T) {
 
 	alice.expectFile(port+".meta", treeSidecar)
 }
+
+func TestRestoreOfAStashedVersionTakesItsSidecarFromTheStash(t *testing.T) {
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "scale: 1\n")
+	alice.submitFiles(map[string]string{docks + ".meta": meta})
+	alice.runCausal("lock", docks)
+	alice.WriteFile(docks, "stashed docks")
+	alice.RunGit("stash")
+	alice.submitFiles(map[string]string{docks: "docks v1", docks + ".meta": formatMeta(lampGUID, "scale: 2\n")})
+	alice.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	alice.runCure(alice.RunExpectingFailure(docks+".meta lacks", "git", "causal", "restore", alice.rescueAll(), docks))
+
+	alice.expectFile(docks, "stashed docks")
+	alice.expectFile(docks+".meta", meta)
+}

@@ -83,6 +83,8 @@ func (o *oracle) recordChosenDestination(change transition) {
 	isDuplicate := len(o.copies.groupPaths(files, asset)[o.copies.getName(files, path)]) > 1
 	if asset != "" && change.oldState.files[path].asset != asset && isDuplicate {
 		o.copies.addCopy(files, path, o.world.getStepID())
+		// Like a copy that the user saves, it outlives a delete of its original.
+		o.consents.add(consentRecreate, asset, files[path].edits)
 	}
 }
 

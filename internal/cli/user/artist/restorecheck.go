@@ -52,7 +52,6 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 // listConnectedPaths returns the paths to which moves that route has not followed can have taken the asset of origin:
 // retracted and ambiguous ones, those after a delete, and those that only commits have. target is the version's path.
 func (r versionReader) listConnectedPaths(ctx context.Context, origin versionOrigin, route assetRoute, target string) ([]string, error) {
-	workingCopy := r.session.workingCopy
 	paths, isListed := []string{}, map[filekey.Key]bool{}
 	addPaths := func(added ...string) {
 		for _, filePath := range added {
@@ -72,47 +71,53 @@ func (r versionReader) listConnectedPaths(ctx context.Context, origin versionOri
 		}
 		addPaths(namesakes...)
 	}
-	for index := 0; index < min(len(paths), maxTracedSteps); index++ {
-		if index > 0 || !route.isIntact {
-			links, err := r.listLinks(ctx, paths[index])
-			if err != nil {
-				return nil, err
+	for index := 0; index < min(len(paths), maxTracedSteps); index++ { //nolint:intrange // The loop adds paths.
+		isAccounted := index == 0 && route.isIntact
+		links, err := r.listLinks(ctx, paths[index])
+		if err != nil {
+			return nil, err
+		}
+		for _, link := range links {
+			if link.Move == nil || isAccounted || index == 0 && link.Index <= route.arrivalIndex {
+				continue
 			}
-			for _, link := range links {
-				if link.Move == nil || index == 0 && link.Index <= route.arrivalIndex {
-					continue
-				}
-				if addPaths(link.Move.To...); link.Void || origin.isBaseUnknown {
-					addPaths(link.Move.From...)
-				}
+			if addPaths(link.Move.To...); link.Void || origin.isBaseUnknown {
+				addPaths(link.Move.From...)
 			}
 		}
-		// Unpushed moves, and those from before the scope began, have no links.
-		lastChange, destinations, err := r.findDeparture(ctx, workingCopy.Head, paths[index])
+		destinations, err := r.listCommittedDestinations(ctx, origin, paths[index], isAccounted)
 		if err != nil {
 			return nil, err
 		}
-		if len(destinations) == 0 {
-			continue
-		}
-		// A move concerns another asset if it precedes the origin, or if the links have this one in place after it.
-		later := origin.commit
-		current, err := workingCopy.LookUpFile(workingCopy.Head, paths[index])
-		if err != nil {
-			return nil, err
-		}
-		if index == 0 && route.isIntact && workingCopy.HasAsset(ctx, current) {
-			later = workingCopy.SharedBase
-		}
-		isUnrelated, err := workingCopy.IsAncestor(ctx, lastChange, later)
-		if err != nil {
-			return nil, err
-		}
-		if !isUnrelated || origin.isBaseUnknown {
-			addPaths(destinations...)
-		}
+		addPaths(destinations...)
 	}
 	return paths, nil
+}
+
+// listCommittedDestinations returns the paths to which the last change of filePath in HEAD can have moved the asset of
+// origin. Unpushed moves, and those from before the scope began, have no links. isAccounted reports that the live links
+// have the asset at filePath.
+func (r versionReader) listCommittedDestinations(
+	ctx context.Context, origin versionOrigin, filePath string, isAccounted bool,
+) ([]string, error) {
+	workingCopy := r.session.workingCopy
+	lastChange, destinations, err := r.findDeparture(ctx, workingCopy.Head, filePath)
+	if err != nil || len(destinations) == 0 || origin.isBaseUnknown {
+		return destinations, err
+	}
+	current, err := workingCopy.LookUpFile(workingCopy.Head, filePath)
+	if err != nil {
+		return nil, err
+	}
+	// A move concerns another asset if it precedes the origin, or if it is pushed and has left this one in place.
+	later := origin.commit
+	if isAccounted && workingCopy.HasAsset(ctx, current) {
+		later = workingCopy.SharedBase
+	}
+	if isUnrelated, err := workingCopy.IsAncestor(ctx, lastChange, later); err != nil || isUnrelated {
+		return nil, err
+	}
+	return destinations, nil
 }
 
 // listNamesakes returns the paths in any branch's history that have the file name of filePath, unless a link has content
@@ -194,11 +199,11 @@ func (r versionReader) explainSecondCopy(
 		lines = append(lines, "Or keep both files:  "+formatCommand(asset.path, false))
 	}
 	if len(otherPaths) == 1 && !asset.origin.isBaseUnknown && slices.Contains(asset.origin.sources, otherPaths[0]) {
-		source, err := workingCopy.LookUpFile(r.revision, otherPaths[0])
+		source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
 		if err != nil {
 			return err
 		}
-		if !workingCopy.HasAsset(ctx, source) {
+		if isMovable {
 			lines = append(lines, "Or move it, as that revision did:  "+
 				explain.FormatRestoreCommand(options.Revision, workingCopy.GetRelativePath(source.Path), argument))
 		}

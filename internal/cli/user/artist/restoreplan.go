@@ -98,11 +98,11 @@ func (r versionReader) addMoveSources(ctx context.Context, plan restorePlan, nam
 		if !isSource(namedPath) || isPlanned(namedPath) {
 			continue
 		}
-		version, err := r.session.workingCopy.LookUpFile(r.revision, namedPath)
+		version, isMovable, err := r.findMoveSource(ctx, namedPath)
 		if err != nil {
 			return nil, err
 		}
-		if r.session.workingCopy.HasAsset(ctx, version) {
+		if !isMovable {
 			continue
 		}
 		source, err := r.planAsset(ctx, version, namedPath)
@@ -113,6 +113,17 @@ func (r versionReader) addMoveSources(ctx context.Context, plan restorePlan, nam
 		plan = append(plan, source)
 	}
 	return plan, nil
+}
+
+// findMoveSource returns the file of the revision at sourcePath, and whether writing it removes the asset of the head.
+// If the head is a delete, only a carry would remove the file, and an unlock drops that carry.
+func (r versionReader) findMoveSource(ctx context.Context, sourcePath string) (_ workcopy.File, isMovable bool, _ error) {
+	version, err := r.session.workingCopy.LookUpFile(r.revision, sourcePath)
+	if err != nil || r.session.workingCopy.HasAsset(ctx, version) {
+		return version, false, err
+	}
+	links, err := r.listLiveLinks(ctx, sourcePath)
+	return version, err == nil && links[len(links)-1].Content != "", err
 }
 
 func (r versionReader) planAsset(ctx context.Context, version workcopy.File, destination string) (asset restoredAsset, err error) {
@@ -205,10 +216,7 @@ func (r versionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 			return restoredVersion{version: workcopy.File{Path: file.Path}, path: file.Path}
 		}), nil
 	}
-	sidecars, err := workingCopy.ListSidecars(r.revision, asset.version.Path)
-	if err == nil && len(sidecars)+len(current) == 0 {
-		return r.planMissingSidecars(ctx, asset)
-	}
+	sidecars, isInRevision, err := r.findSidecars(ctx, asset, len(current) > 0)
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +229,10 @@ func (r versionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 		if isInUse {
 			continue
 		}
-		origin, err := r.findOrigin(ctx, sidecar)
+		origin := versionOrigin{isAncestor: map[oid.ID]bool{sidecar.ID: true}}
+		if isInRevision {
+			origin, err = r.findOrigin(ctx, sidecar)
+		}
 		if err == nil {
 			err = r.addReplacedEdits(ctx, &file, origin)
 		}
@@ -231,6 +242,75 @@ func (r versionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 		planned = append(planned, file)
 	}
 	return planned, nil
+}
+
+// findSidecars returns the sidecars of the version of asset. A conflict leaves a version beside the other side's
+// sidecars, or none, so they then come from the commit that the version is from. hasSidecars describes asset.path.
+func (r versionReader) findSidecars(
+	ctx context.Context, asset restoredAsset, hasSidecars bool,
+) (_ []workcopy.File, isInRevision bool, _ error) {
+	workingCopy := r.session.workingCopy
+	sidecars, err := workingCopy.ListSidecars(r.revision, asset.version.Path)
+	if err != nil {
+		return nil, false, err
+	}
+	isMissing := len(sidecars) == 0 && !hasSidecars
+	if !isMissing && !asset.origin.isBaseUnknown {
+		return sidecars, true, nil
+	}
+	if isSaved, err := r.isChangedWith(ctx, asset.version, sidecars); err != nil || isSaved {
+		return sidecars, true, err
+	}
+	if earlier, err := workingCopy.ListSidecars(asset.origin.commit, asset.origin.file.Path); err != nil || isMissing && len(earlier) > 0 {
+		return earlier, false, err
+	}
+	commit, err := r.findEarlierCommit(ctx, asset, isMissing)
+	if err != nil || commit.IsZero() {
+		return sidecars, true, err
+	}
+	earlier, err := workingCopy.ListSidecars(commit, asset.version.Path)
+	if len(earlier) == 0 {
+		return sidecars, true, err
+	}
+	return earlier, false, err
+}
+
+// isChangedWith reports whether the revision has any of sidecars from the commit from which it has version.
+func (r versionReader) isChangedWith(ctx context.Context, version workcopy.File, sidecars []workcopy.File) (bool, error) {
+	versionChange, err := r.session.workingCopy.FindLastChange(ctx, r.revision, version.Path)
+	for index := 0; err == nil && index < len(sidecars); index++ {
+		var sidecarChange oid.ID
+		if sidecarChange, err = r.session.workingCopy.FindLastChange(ctx, r.revision, sidecars[index].Path); sidecarChange == versionChange {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// findEarlierCommit returns the revision of the link that has the version of asset, or zero. For a version from a
+// conflict, it falls back to the stash that has it and, with acceptsAnyLink, to the last link of its path with content.
+func (r versionReader) findEarlierCommit(ctx context.Context, asset restoredAsset, acceptsAnyLink bool) (oid.ID, error) {
+	links, err := r.listLinks(ctx, asset.version.Path)
+	if err != nil {
+		return oid.Zero, err
+	}
+	slices.Reverse(links)
+	index := slices.IndexFunc(links, func(link api.Link) bool { return link.Content == formatID(asset.version.ID) })
+	if index < 0 && asset.origin.isBaseUnknown {
+		stash, err := r.session.workingCopy.ResolveCommit(ctx, "refs/stash")
+		if err != nil {
+			return oid.Zero, err
+		}
+		if stashed, err := r.session.workingCopy.LookUpFile(stash, asset.version.Path); err != nil || stashed.ID == asset.version.ID {
+			return stash, err
+		}
+		index = slices.IndexFunc(links, func(link api.Link) bool { return acceptsAnyLink && link.Content != "" })
+	}
+	if index < 0 {
+		return oid.Zero, nil
+	}
+	revisions, err := r.session.fetchRevisions(ctx, links[index:index+1])
+	return revisions[links[index].Revision], err
 }
 
 // isGUIDInUse reports whether sidecar would replace a GUID with one that HEAD still has at the sidecar's old path.
@@ -246,48 +326,6 @@ func (r versionReader) isGUIDInUse(ctx context.Context, sidecar restoredVersion)
 		guids = append(guids, workingCopy.ReadGUID(ctx, file))
 	}
 	return guids[0] != "" && guids[1] != "" && guids[0] != guids[1] && guids[0] == workingCopy.ReadGUID(ctx, sidecar.version), nil
-}
-
-// planMissingSidecars returns the sidecars of a version that its revision lacks. When an edit conflicts with a delete or
-// a move, Git removes the unchanged sidecars, so no rescue saves them.
-func (r versionReader) planMissingSidecars(ctx context.Context, asset restoredAsset) ([]restoredVersion, error) {
-	workingCopy := r.session.workingCopy
-	commit, ownerPath := asset.origin.commit, asset.origin.file.Path
-	sidecars, err := workingCopy.ListSidecars(commit, ownerPath)
-	if err == nil && len(sidecars) == 0 {
-		if commit, err = r.findEarlierCommit(ctx, asset); err == nil && !commit.IsZero() {
-			sidecars, err = workingCopy.ListSidecars(commit, asset.version.Path)
-		}
-	}
-	return mapSlice(sidecars, func(file workcopy.File) restoredVersion {
-		return restoredVersion{version: file, path: asset.path + path.Ext(file.Path)}
-	}), err
-}
-
-// findEarlierCommit returns the revision of the link that has the version of asset, or zero. For a version from a
-// conflict, it falls back to the stash that has it, and then to the last link of its path that has content.
-func (r versionReader) findEarlierCommit(ctx context.Context, asset restoredAsset) (oid.ID, error) {
-	links, err := r.listLinks(ctx, asset.version.Path)
-	if err != nil {
-		return oid.Zero, err
-	}
-	slices.Reverse(links)
-	index := slices.IndexFunc(links, func(link api.Link) bool { return link.Content == formatID(asset.version.ID) })
-	if index < 0 && asset.origin.isBaseUnknown {
-		stash, err := r.session.workingCopy.ResolveCommit(ctx, "refs/stash")
-		if err != nil {
-			return oid.Zero, err
-		}
-		if stashed, err := r.session.workingCopy.LookUpFile(stash, asset.version.Path); err != nil || stashed.ID == asset.version.ID {
-			return stash, err
-		}
-		index = slices.IndexFunc(links, func(link api.Link) bool { return link.Content != "" })
-	}
-	if index < 0 {
-		return oid.Zero, nil
-	}
-	revisions, err := r.session.fetchRevisions(ctx, links[index:index+1])
-	return revisions[links[index].Revision], err
 }
 
 // refuseConflictMarkers refuses a version of namedPath that is a committed conflict, and names the one before it.
