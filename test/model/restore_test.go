@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // This file defines what a user chooses by putting a version back.
@@ -81,6 +82,12 @@ func (o *oracle) recordChosenDestination(change transition) {
 	files, path := change.actor.state.files, match[1]
 	asset := files[path].asset
 	isDuplicate := len(o.copies.groupPaths(files, asset)[o.copies.getName(files, path)]) > 1
+	// The user can also choose to keep a file that only another branch has.
+	if strings.Contains(change.advice.label, "keep both") {
+		isDuplicate = isDuplicate || slices.ContainsFunc(o.world.listSnapshots(), func(other snapshot) bool {
+			return slices.ContainsFunc(other.listPaths(asset), func(otherPath string) bool { return otherPath != path })
+		})
+	}
 	if asset != "" && change.oldState.files[path].asset != asset && isDuplicate {
 		o.copies.addCopy(files, path, o.world.getStepID())
 		// Like a copy that the user saves, it outlives a delete of its original.
