@@ -15,7 +15,7 @@ func (e *evaluation) markForeignMoveDiscards(step *step) error {
 		return nil
 	}
 	for index, parent := range step.parents {
-		var graph *assetGraph
+		var merge *foreignMerge
 		for _, file := range step.pending {
 			if !file.isEdit() || file.change.result.isAbsent() || !file.change.result.hasSameContent(file.change.parents[index]) {
 				continue
@@ -27,10 +27,13 @@ func (e *evaluation) markForeignMoveDiscards(step *step) error {
 			if !source.isExternal {
 				break
 			}
-			if graph == nil {
-				graph = e.newAssetGraph(step.scope, source.scopes)
+			if merge == nil {
+				merge = &foreignMerge{
+					assetGraph: e.newAssetGraph(step.scope, source.scopes), step: step, source: parent,
+					discards: map[assetVersion][]discard{}, isChecked: map[filekey.Key]bool{},
+				}
 			}
-			if file.discardedLink, err = graph.findDiscardedLink(step, index, file.change.key); err != nil {
+			if file.discardedLink, err = merge.findDiscardedLink(file.change.key); err != nil {
 				return err
 			}
 		}
@@ -38,97 +41,123 @@ func (e *evaluation) markForeignMoveDiscards(step *step) error {
 	return nil
 }
 
-// findDiscardedLink is markForeignMoveDiscards for the file key, which step takes from the parent at sourceIndex.
-func (g *assetGraph) findDiscardedLink(step *step, sourceIndex int, key filekey.Key) (*Link, error) {
-	group, err := g.listGroup(key)
+// foreignMerge checks the files that step takes from source, a parent from another scope. It reads each group once.
+type foreignMerge struct {
+	*assetGraph
+	step   *step
+	source oid.ID
+	// discards has what step discards by having each asset of the groups that are checked, which isChecked has by first key.
+	discards  map[assetVersion][]discard
+	isChecked map[filekey.Key]bool
+}
+
+// discard is a link of key that a merge contradicts by having an asset at any other path.
+type discard struct {
+	key  filekey.Key
+	link Link
+}
+
+// findDiscardedLink ignores the links of key itself, which supersedesHead judges.
+func (m *foreignMerge) findDiscardedLink(key filekey.Key) (*Link, error) {
+	group, err := m.listGroup(key)
 	if err != nil || group == nil {
 		return nil, err
 	}
-	asset, err := g.findAsset(step.commit, key)
-	if err != nil || asset == (assetVersion{}) {
-		return nil, err
-	}
-	merged, err := g.locateCommitAssets(group, step.commit)
-	if err != nil {
-		return nil, err
-	}
-	isDuplicated := true
-	for _, parent := range step.parents {
-		paths, err := g.locateCommitAssets(group, parent)
-		if err != nil {
+	if !m.isChecked[group[0]] {
+		m.isChecked[group[0]] = true
+		if err := m.addDiscards(group); err != nil {
 			return nil, err
 		}
-		isDuplicated = isDuplicated && len(paths[asset]) < len(merged[asset])
-		if len(paths[asset]) > 0 {
-			continue
-		}
-		for _, other := range group {
-			if other == key { // supersedesHead decides that path.
-				continue
-			}
-			if link, err := g.findRemoval(step, parent, sourceIndex, other, asset); err != nil || link != nil {
-				return link, err
-			}
-		}
 	}
-	if !isDuplicated {
-		return nil, nil
+	asset, err := m.findAsset(m.step.commit, key)
+	if index := slices.IndexFunc(m.discards[asset], func(other discard) bool { return other.key != key }); index >= 0 {
+		return &m.discards[asset][index].link, err
 	}
-	otherIndex := slices.IndexFunc(merged[asset], func(other filekey.Key) bool { return other != key })
-	chain, err := g.getChain(step.scope, merged[asset][otherIndex])
-	if err != nil {
-		return nil, err
-	}
-	return new(chain.record.Head), nil
+	return nil, err
 }
 
-// findRemoval returns the last link of key at which parent has deleted or replaced asset, or nil if there is none
-// or the parent of step at sourceIndex has that removal too.
-func (g *assetGraph) findRemoval(
-	step *step, parent oid.ID, sourceIndex int, key filekey.Key, asset assetVersion,
-) (*Link, error) {
-	chain, err := g.getChain(step.scope, key)
+// addDiscards adds the removals of each asset that a parent lacks, and the heads of each that step duplicates.
+func (m *foreignMerge) addDiscards(group []filekey.Key) error {
+	merged, err := m.locateCommitAssets(group, m.step.commit)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	g.readSet.add(chain.file)
+	maxCounts := map[assetVersion]int{}
+	for _, parent := range m.step.parents {
+		paths, err := m.locateCommitAssets(group, parent)
+		if err != nil {
+			return err
+		}
+		for asset, keys := range paths {
+			maxCounts[asset] = max(maxCounts[asset], len(keys))
+		}
+		isRevived := func(asset assetVersion) bool { return len(merged[asset]) > 0 && len(paths[asset]) == 0 }
+		for index := 0; index < len(group) && parent != m.source; index++ {
+			if err := m.addRemovals(parent, group[index], isRevived); err != nil {
+				return err
+			}
+		}
+	}
+	for asset, keys := range merged {
+		for index := 0; index < len(keys) && len(keys) > max(1, maxCounts[asset]); index++ {
+			chain, err := m.getChain(m.step.scope, keys[index])
+			if err != nil {
+				return err
+			}
+			m.discards[asset] = append(m.discards[asset], discard{keys[index], chain.record.Head})
+		}
+	}
+	return nil
+}
+
+// addRemovals adds, for each asset that isRevived selects, the last link of key at which parent has deleted or replaced
+// it, unless m.source has that removal too.
+func (m *foreignMerge) addRemovals(parent oid.ID, key filekey.Key, isRevived func(assetVersion) bool) error {
+	chain, err := m.getChain(m.step.scope, key)
+	if err != nil {
+		return err
+	}
+	m.readSet.add(chain.file)
 	position, err := chain.getCommitPosition(parent)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var removal *Link
+	var laterAssets orderedSet[assetVersion]
+	var next *Link
 	for index := position; index >= chain.record.Head.BaseIndex; index-- {
 		link, err := chain.getLink(index)
-		switch {
-		case err != nil:
-			return nil, err
-		case link.IsVoid:
-		case g.assets.findRoot(assetVersion{key, link.Content}) != asset:
-			removal = &link
-		case removal == nil || removal.Move.IsSource():
-			return nil, nil
-		default:
-			isShared, err := g.isRemovalShared(chain, *removal, step.parents[sourceIndex])
-			if err != nil || isShared {
-				return nil, err
-			}
-			return removal, nil
+		if err != nil {
+			return err
+		}
+		if link.IsVoid {
+			continue
+		}
+		asset, removal := m.assets.findRoot(assetVersion{key, link.Content}), next
+		if next = &link; !laterAssets.add(asset) || removal == nil || removal.Move.IsSource() || !isRevived(asset) {
+			continue
+		}
+		isShared, err := m.isRemovalShared(chain, *removal)
+		if err != nil {
+			return err
+		}
+		if !isShared {
+			m.discards[asset] = append(m.discards[asset], discard{key, *removal})
 		}
 	}
-	return nil, nil
+	return nil
 }
 
-// isRemovalShared reports whether source descends from removal, or removal came from a commit that source has.
-func (g *assetGraph) isRemovalShared(chain *fileChain, removal Link, source oid.ID) (bool, error) {
-	commit, err := g.History.ReadCommit(removal.Revision)
+// isRemovalShared reports whether m.source descends from removal, or removal came from a commit that m.source has.
+func (m *foreignMerge) isRemovalShared(chain *fileChain, removal Link) (bool, error) {
+	commit, err := m.History.ReadCommit(removal.Revision)
 	if err != nil {
 		return false, err
 	}
 	return containsMatch(append([]oid.ID{removal.Revision}, commit.Parents...), func(supplier oid.ID) (bool, error) {
-		at, err := g.readSnapshot(supplier, chain.file.Key)
+		at, err := m.readSnapshot(supplier, chain.file.Key)
 		if err != nil || at.getContent() != removal.Content {
 			return false, err
 		}
-		return g.History.IsAncestor(supplier, source)
+		return m.History.IsAncestor(supplier, m.source)
 	})
 }

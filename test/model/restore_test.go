@@ -32,6 +32,10 @@ func (o *oracle) recordRestoredVersions(change transition) {
 			kind = consentRecreate
 		}
 		o.consents.add(kind, asset, files.groupEdits()[asset])
+		// A user who names both ends of a move repeats it, which deletes the source even if a copy is at the destination.
+		if pathCount := len(files.listPaths(asset)); 0 < pathCount && pathCount < len(oldFiles.listPaths(asset)) {
+			o.consents.add(consentDelete, asset, oldFiles.groupEdits()[asset])
+		}
 	}
 	historyEdits := set{}
 	if match := restoreRevisionPattern.FindStringSubmatch(change.advice.command); match != nil {
