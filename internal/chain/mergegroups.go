@@ -157,10 +157,10 @@ func (p *mergePlanner) reopenCheckedConflicts() (isReopened bool, _ error) {
 		return false, err
 	}
 	for _, key := range slices.Concat(conflicts...) {
-		p.keys.add(key)
+		isReopened = p.keys.add(key) || isReopened
 	}
-	if err := p.addJoinedFiles(); err != nil {
-		return false, err
+	if isReopened { // The chain of a file that both sides agree in may resolve the finding.
+		return true, p.addJoinedFiles()
 	}
 	for _, keys := range conflicts {
 		for _, key := range keys {

@@ -70,6 +70,10 @@ func (g *assetGraph) checkPlannedTree(tree *plannedTree) (conflicts [][]filekey.
 	for _, key := range keys {
 		if _, isSidecar := filekey.GetSidecarOwner(key); isSidecar {
 			sidecars.add(key)
+		} else if !slices.Contains(tree.parents, tree.getSource(key)) { // The parents can agree in its sidecars.
+			for _, sidecar := range filekey.ListGroupKeys(key)[1:] {
+				sidecars.add(sidecar)
+			}
 		}
 	}
 	sidecarConflicts, err := g.checkSidecars(tree, sidecars.values)
@@ -124,8 +128,8 @@ func listDuplicates[Paths ~map[Identity][]filekey.Key, Identity comparable](
 	return slices.SortedFunc(maps.Values(duplicates), slices.Compare), nil
 }
 
-// checkSidecars returns the conflicts of checkPlannedTree that involve one of sidecars. It reads no GUID of a sidecar
-// that never moved and that all parents have, so a merge of edits reads none.
+// checkSidecars returns the conflicts of checkPlannedTree that involve one of sidecars. It looks for no second path of
+// the GUID of a sidecar that never moved and that all parents have.
 func (g *assetGraph) checkSidecars(tree *plannedTree, sidecars []filekey.Key) (conflicts [][]filekey.Key, _ error) {
 	var relocated []filekey.Key
 	for _, key := range sidecars {
@@ -195,33 +199,38 @@ func (g *assetGraph) isSidecarSeparated(tree *plannedTree, key filekey.Key) (boo
 	if ownerSource == sidecarSource {
 		return false, nil
 	}
+	if versions, err := g.readSnapshots([]oid.ID{ownerSource, sidecarSource}, key); err != nil || versions[0].hasSameContent(versions[1]) {
+		return false, err
+	}
+	plannedSidecar, err := g.readSidecar(sidecarSource, key)
+	if err != nil {
+		return false, err
+	}
+	ownerSidecar, err := g.readSidecar(ownerSource, key)
+	if err != nil {
+		return false, err
+	}
+	hasOtherGUID := plannedSidecar.guid != "" && ownerSidecar.guid != "" && plannedSidecar != ownerSidecar
 	hasPair, err := containsMatch(tree.listInputs([]filekey.Key{owner, key}), func(input oid.ID) (bool, error) {
-		if isSame, err := g.hasSameAsset(input, ownerSource, owner); err != nil || !isSame {
+		if isSame, err := g.hasSameAsset(input, ownerSource, owner, hasOtherGUID); err != nil || !isSame {
 			return false, err
-		}
-		versions, err := g.readSnapshots([]oid.ID{input, sidecarSource}, key)
-		if err != nil || versions[0].hasSameContent(versions[1]) {
-			return true, err
 		}
 		inputSidecar, err := g.readSidecar(input, key)
-		if err != nil {
-			return false, err
-		}
-		plannedSidecar, err := g.readSidecar(sidecarSource, key)
 		return inputSidecar == plannedSidecar, err
 	})
 	return !hasPair, err
 }
 
-// hasSameAsset reports whether two commits have one asset at key, or both have none.
-func (g *assetGraph) hasSameAsset(left, right oid.ID, key filekey.Key) (bool, error) {
-	group, err := g.listGroup(key)
-	if err != nil {
-		return false, err
+// hasSameAsset reports whether two commits have one asset at key, or both have none. With needsSameContent, which
+// follows from a change of the GUID, no other version counts.
+func (g *assetGraph) hasSameAsset(left, right oid.ID, key filekey.Key, needsSameContent bool) (bool, error) {
+	versions, err := g.readSnapshots([]oid.ID{left, right}, key)
+	if err != nil || needsSameContent {
+		return err == nil && versions[0].hasSameContent(versions[1]), err
 	}
-	if group == nil {
-		versions, err := g.readSnapshots([]oid.ID{left, right}, key)
-		return err == nil && versions[0].isAbsent() == versions[1].isAbsent(), err
+	group, err := g.listGroup(key)
+	if err != nil || group == nil {
+		return versions[0].isAbsent() == versions[1].isAbsent(), err
 	}
 	leftAsset, err := g.findAsset(left, key)
 	if err != nil {
