@@ -148,3 +148,80 @@ func TestWatchAndRequestQuotasSpareReleasesAndOtherUsers(t *testing.T) {
 	_, err = repository.NewClient("bob", "a").Lock(ctx, newLockRequest(0, 200))
 	require.NoError(t, err)
 }
+
+// Each request exceeds the quota with its held files, and fits without them.
+func TestConcurrentRequestsThatRepeatHeldFilesStayWithinTheLockQuota(t *testing.T) {
+	t.Parallel()
+	repository, admin := startScript(t, testcluster.GetShared(t), "repeating")
+	admin.Run("causald", "user", "quota", "repeating", "--locks", "50")
+	script := repository.NewClient("repeating", "a")
+	_, err := script.Lock(t.Context(), newLockRequest(0, 40))
+	require.NoError(t, err)
+	var requests sync.WaitGroup
+	for index := range 40 {
+		requests.Go(func() {
+			request := newLockRequest(100+10*index, 10)
+			request.Paths = append(request.Paths, newLockRequest(index, 1).Paths...)
+			if _, err := script.Lock(t.Context(), request); err != nil {
+				assert.Equal(t, api.CodeTooLarge, api.GetCode(err), err)
+			}
+		})
+	}
+	requests.Wait()
+	locks, _, err := script.ListLocks(t.Context(), client.LockFilter{})
+	require.NoError(t, err)
+	require.Equal(t, 50, len(locks))
+}
+
+func TestQueueEntriesHaveAQuotaBesideTheLocks(t *testing.T) {
+	t.Parallel()
+	repository, admin := startScript(t, testcluster.GetShared(t), "waiting")
+	admin.Run("causald", "user", "quota", "waiting", "--locks", "50")
+	script, ctx := repository.NewClient("waiting", "a"), t.Context()
+	pollQueues := func(firstIndex, pathCount int, isLeaving bool) error {
+		_, err := script.WaitInQueue(ctx, api.QueueRequest{Branch: "main", Paths: newLockRequest(firstIndex, pathCount).Paths, Leave: isLeaving})
+		return err
+	}
+	var joinedCount atomic.Int64
+	var polls sync.WaitGroup
+	for index := range 100 {
+		polls.Go(func() {
+			if err := pollQueues(2*index, 2, false); err == nil {
+				joinedCount.Add(2)
+			} else {
+				assert.ErrorContains(t, err, "waiting has 50 queue entries, and 2 more would exceed the quota of 50")
+			}
+		})
+	}
+	polls.Wait()
+	require.EqualValues(t, 50, joinedCount.Load())
+	require.NoError(t, pollQueues(0, 200, true))
+
+	require.NoError(t, pollQueues(0, 50, false))
+	require.NoError(t, pollQueues(0, 50, false), "a renewal adds no entry")
+	testcluster.RequireCode(t, pollQueues(50, 1, false), api.CodeTooLarge)
+	_, err := repository.NewClient("bob", "b").Lock(ctx, newLockRequest(50, 1))
+	require.NoError(t, err, "a refused wait reserves no file")
+	_, err = script.Lock(ctx, newLockRequest(0, 50))
+	require.NoError(t, err, "the entries do not count as locks")
+	require.NoError(t, pollQueues(100, 50, false), "the grant has removed the entries")
+}
+
+func TestRefQuotaRefusesOnlyNewRefsOfItsUser(t *testing.T) {
+	t.Parallel()
+	repository, admin := startScript(t, testcluster.GetShared(t), "builder")
+	admin.Run("causald", "user", "quota", "builder", "--refs", "3")
+	builder := repository.Clone("builder", "b")
+	builder.RunGit("push", "origin", "HEAD:refs/heads/build/1", "HEAD:refs/tags/build-1")
+	builder.RunExpectingFailure("builder has pushed 2 refs, and 2 more would exceed the quota of 3 refs",
+		"git", "push", "origin", "HEAD:refs/heads/build/"+strings.Repeat("n", 128))
+	builder.RunGit("push", "origin", "HEAD:refs/heads/build/2")
+	builder.RunExpectingFailure("causald user quota builder --refs", "git", "push", "origin", "HEAD:refs/tags/build-2")
+	require.Regexp(t, `(?m)^builder +100% .* 3/3$`, admin.Run("causald", "user", "usage"))
+	repository.Clone("bob", "a").RunGit("push", "origin", "HEAD:refs/heads/lighting")
+
+	builder.CommitFile("notes.txt", "v1")
+	builder.RunGit("push", "origin", "HEAD:refs/heads/build/2")
+	builder.RunGit("push", "origin", "--delete", "build/1")
+	builder.RunGit("push", "origin", "HEAD:refs/tags/build-2")
+}

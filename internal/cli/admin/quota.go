@@ -14,10 +14,11 @@ func newUserQuotaCommand(remote *connection) *cobra.Command {
 		name, usage string
 		selectField func(*api.Quota) *int64
 	}{
-		{"locks", "live locks in all repositories", func(q *api.Quota) *int64 { return &q.LockCount }},
+		{"locks", "live locks in all repositories, and as many queue entries", func(q *api.Quota) *int64 { return &q.LockCount }},
 		{"lock-path-bytes", "total length of their paths", func(q *api.Quota) *int64 { return &q.LockPathBytes }},
 		{"watches", "open watches at each replica", func(q *api.Quota) *int64 { return &q.WatchCount }},
 		{"requests-per-second", "requests to take, check, list or watch locks at each replica", func(q *api.Quota) *int64 { return &q.RequestsPerSecond }},
+		{"refs", "branches and tags that the user was the last to push", func(q *api.Quota) *int64 { return &q.RefCount }},
 	}
 	var given api.Quota
 	command := remote.newCommand("quota NAME", "Change a user's quotas", func(command *cobra.Command, server *client.Client, arguments []string) error {
@@ -55,7 +56,8 @@ func listQuotaUsages(command *cobra.Command, server *client.Client, _ []string) 
 			user.User, fmt.Sprintf("%.0f%%", 100*user.GetHighestShare()),
 			formatShare(user.Usage.LockCount, user.Quota.LockCount), formatShare(user.Usage.LockPathBytes, user.Quota.LockPathBytes),
 			formatShare(user.Usage.WatchCount, user.Quota.WatchCount), formatShare(user.Usage.RequestsPerSecond, user.Quota.RequestsPerSecond),
+			formatShare(user.Usage.RefCount, user.Quota.RefCount),
 		})
 	}
-	return printTable(command, isStale, []string{"NAME", "HIGHEST", "LOCKS", "LOCK PATH BYTES", "WATCHES", "REQUESTS/S"}, rows)
+	return printTable(command, isStale, []string{"NAME", "HIGHEST", "LOCKS", "LOCK PATH BYTES", "WATCHES", "REQUESTS/S", "REFS"}, rows)
 }

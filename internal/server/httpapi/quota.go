@@ -125,10 +125,11 @@ func (h *Handler) CountQuotaRefusals() uint64 { return h.quotaRefusalCount.Load(
 func (h *Handler) ListQuotaUsages(view *state.View) []api.QuotaUsage {
 	usages, now := []api.QuotaUsage{}, time.Now()
 	for user := range state.Users.Scan(view) {
-		locks, meter := view.GetLockUsage(user.Name), h.getMeter(user.Name)
+		locks, meter := view.GetUsage(state.UsageKey{Resource: state.ResourceLocks, User: user.Name}), h.getMeter(user.Name)
 		usages = append(usages, api.QuotaUsage{User: user.Name, Quota: user.GetQuota(), Usage: api.Quota{
 			LockCount: locks.Count, LockPathBytes: locks.PathBytes,
 			WatchCount: meter.watchCount.Load(), RequestsPerSecond: meter.getRequestRate(now),
+			RefCount: view.GetUsage(state.UsageKey{Resource: state.ResourceRefs, User: user.Name}).Count,
 		}})
 	}
 	slices.SortStableFunc(usages, func(left, right api.QuotaUsage) int {

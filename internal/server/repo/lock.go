@@ -37,14 +37,14 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 	return reply, err
 }
 
-// lockWithTimeout is routeLock, and refuses a request that is undecided after s.lockTimeout.
+// lockWithTimeout is lockWithinQuota, and refuses a request that is undecided after s.lockTimeout.
 func (s *Service) lockWithTimeout(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
 	if len(body.Paths) > maxTimedLockPathCount {
-		return s.routeLock(ctx, request, body)
+		return s.lockWithinQuota(ctx, request, body)
 	}
 	timedCtx, cancel := context.WithTimeout(ctx, s.lockTimeout)
 	defer cancel()
-	reply, grant, err := s.routeLock(timedCtx, request, body)
+	reply, grant, err := s.lockWithinQuota(timedCtx, request, body)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	mayBeCommitted := err == nil || isRefusal && (refusal.IsFinal || refusal.Code == api.CodeOutcomeUnknown)
 	if mayBeCommitted || timedCtx.Err() == nil || ctx.Err() != nil {
@@ -56,13 +56,19 @@ func (s *Service) lockWithTimeout(ctx context.Context, request Request, body api
 	return api.LockList{}, nil, refusal
 }
 
+func (s *Service) lockWithinQuota(ctx context.Context, request Request, body api.LockRequest) (reply api.LockList, grant *proposedGrant, err error) {
+	err = s.runWithReservation(ctx, request, state.ResourceLocks, body.Paths, func(request Request) (err error) {
+		reply, grant, err = s.routeLock(ctx, request, body)
+		if _, isMissing := errors.AsType[*missingReservationError](err); isMissing {
+			grant = nil // It was not proposed.
+		}
+		return err
+	})
+	return reply, grant, err
+}
+
 // routeLock evaluates the request here, unless the disk has no room for the Git objects that it needs.
 func (s *Service) routeLock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
-	release, err := s.reserveLocks(ctx, request.Caller.Name, body.Paths)
-	if err != nil {
-		return api.LockList{}, nil, err
-	}
-	defer release()
 	if substitute, isFound := s.objects.FindSubstitute(request.Repository); isFound {
 		return s.lockThroughPeer(ctx, substitute, request, body)
 	}
@@ -226,13 +232,13 @@ func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant 
 	}
 	reply := api.LockList{Locks: make([]api.Lock, len(selected))}
 	grant.Locks = make([]proposedLock, 0, len(selected))
-	var added state.LockUsage
+	var added state.Usage
 	for _, check := range selected {
 		if check.Record.Holder != w.request.Caller.Name {
-			added = added.Add(state.LockUsage{Count: 1, PathBytes: int64(len(check.Record.Path))}, 1)
+			added = added.Add(state.GetPathUsage(check.Record.Path), 1)
 		}
 	}
-	if err := w.checkLockQuota(added); err != nil {
+	if err := w.checkQuota(state.ResourceLocks, added); err != nil {
 		return api.LockList{}, err
 	}
 	for index, check := range selected {

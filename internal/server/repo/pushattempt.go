@@ -63,6 +63,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if p.options.scope == "" && !s.isCurrent() && slices.ContainsFunc(commands, isBranchCreation) {
 		return errNeedsCurrentView
 	}
+	if err := p.checkRefQuota(s, commands); err != nil {
+		return err
+	}
 	if err := p.checkRefCreations(s, commands); err != nil {
 		return err
 	}

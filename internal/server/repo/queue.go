@@ -41,7 +41,7 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 		return api.QueueReply{}, err
 	}
 	pollID, files, isRenewal := rand.Uint64(), make([]state.FileID, len(paths)), false
-	err = s.update(ctx, request, state.RoleWrite, func(current *session) error {
+	evaluate := func(current *session) error {
 		branch, err := current.findBranch(getBranchRef(body.Branch))
 		if err != nil {
 			return err
@@ -53,14 +53,24 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 				current.leaveQueue(files[index], now)
 			}
 		}
-		if !body.Leave {
-			isRenewal = current.isWaitingForAll(files, now)
-			current.joinQueues(files, now, pollID)
+		if body.Leave {
+			return nil
 		}
+		if err := current.checkWaitQuota(files); err != nil {
+			return err
+		}
+		isRenewal = current.isWaitingForAll(files, now)
+		current.joinQueues(files, now, pollID)
 		return nil
+	}
+	if body.Leave {
+		return api.QueueReply{}, s.update(ctx, request, state.RoleWrite, evaluate)
+	}
+	err = s.runWithReservation(ctx, request, state.ResourceWaits, paths, func(request Request) error {
+		return s.update(ctx, request, state.RoleWrite, evaluate)
 	})
 	// A join that outlasted its client may have replaced the renewal of a later poll, so it keeps its lease.
-	if err != nil || body.Leave || ctx.Err() != nil {
+	if err != nil || ctx.Err() != nil {
 		return api.QueueReply{}, err
 	}
 	if err := s.leaveWaitCycle(ctx, request, files, isRenewal); err != nil {

@@ -69,7 +69,7 @@ type Service struct {
 	watchers     fileWatchers
 	sequencers   sequencers
 	refusals     refusalCounter
-	pendingLocks pendingLocks
+	reservations reservations
 	unlanded     sync.Map // repository name -> *unlandedIndex
 
 	// journalMutex orders provisional pushes and the removal of replayed ones.
@@ -122,6 +122,8 @@ type Request struct {
 	answers *peerAnswers
 	// submitFenceVersion is forwardedSubmit.FenceVersion at the leader, and otherwise nil.
 	submitFenceVersion *uint64
+	// lacksReservation forbids an evaluation to add to the caller's usage: see runWithReservation.
+	lacksReservation bool
 }
 
 func (r Request) getKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }

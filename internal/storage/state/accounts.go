@@ -36,6 +36,7 @@ type Quota struct {
 	LockPathBytes     int64 `cbor:"2,keyasint,omitempty"`
 	WatchCount        int64 `cbor:"3,keyasint,omitempty"`
 	RequestsPerSecond int64 `cbor:"4,keyasint,omitempty"`
+	RefCount          int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // GetQuota returns the user's quota, with the default for each limit that no admin has set.

@@ -201,8 +201,8 @@ func buildWrite(next *operation, index int, sequence uint64) (built *write, err 
 }
 
 func (r *applyRun) addWrite(added *write) {
-	if added.key[0] == tableFile {
-		r.store.getOpenOverlay().lockUsageChanges.replaceFile(r.view.revision.findFileInMemory(added.key), added.file)
+	if hasUsage(added.key[0]) {
+		r.store.getOpenOverlay().usageChanges.replaceRecord(added.key, r.view.revision.findCountedRecord(added.key), added.decoded)
 	}
 	r.addBareWrite(added)
 	if file := added.file; file != nil && file.Lock != nil {

@@ -39,7 +39,7 @@ type memoryIndex struct {
 	records    [tableResidentEnd]*btree.BTreeG[treeEntry[item]]
 	locksByKey *btree.BTreeG[treeEntry[VersionedFile]] // by key in tableFile
 	locksByID  *btree.BTreeG[treeEntry[VersionedFile]]
-	lockUsages lockUsages
+	usages     usageTable
 	newest     *residentMap
 }
 
@@ -54,7 +54,7 @@ type residentMap struct {
 func newMemoryIndex() memoryIndex {
 	created := memoryIndex{
 		locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](),
-		lockUsages: lockUsages{}, newest: &residentMap{},
+		usages: usageTable{}, newest: &residentMap{},
 	}
 	for table := range created.records {
 		created.records[table] = newTree[item]()
@@ -62,11 +62,11 @@ func newMemoryIndex() memoryIndex {
 	return created
 }
 
-// clone takes time only per holder. It must not run concurrently with a write.
+// clone takes time only per user. It must not run concurrently with a write.
 func (m *memoryIndex) clone() memoryIndex {
 	cloned := memoryIndex{
 		locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(),
-		lockUsages: maps.Clone(m.lockUsages), newest: m.newest,
+		usages: maps.Clone(m.usages), newest: m.newest,
 	}
 	for table, tree := range m.records {
 		cloned.records[table] = tree.Clone()
@@ -108,7 +108,14 @@ func (m *memoryIndex) loadStored(key string, stored item) (err error) {
 
 // applyRow takes a row that decodeIndexed has decoded, for the base with this sequence.
 func (m *memoryIndex) applyRow(next row, sequence uint64) {
-	switch table := next.key[0]; {
+	table := next.key[0]
+	if isResident(table) && hasUsage(table) {
+		if previous := findInTree(m.records[table], next.key); previous != nil {
+			m.usages.addRecord(next.key, previous.decoded, -1)
+		}
+		m.usages.addRecord(next.key, next.decoded, 1)
+	}
+	switch {
 	case table == tableHeld:
 		m.replaceLock(replaceTable(next.key, tableFile), next.file)
 	case !isResident(table):
@@ -130,7 +137,7 @@ func (m *memoryIndex) replaceLock(key string, file *VersionedFile) {
 		change = m.locksByKey.Delete
 	}
 	previous, wasHeld := change(treeEntry[VersionedFile]{key, file})
-	m.lockUsages.replaceFile(previous.value, file)
+	m.usages.replaceRecord(key, getDecodedFile(previous.value), getDecodedFile(file))
 	// The migration of a sidecar's lock gives its id to the owner, whose key precedes that of the sidecar.
 	if wasHeld && findInTree(m.locksByID, previous.value.Lock.ID) == previous.value {
 		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})

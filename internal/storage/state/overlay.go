@@ -49,7 +49,7 @@ type overlay struct {
 	buckets []atomic.Pointer[write]
 	tables  [math.MaxUint8 + 1]overlayTable
 
-	lockUsageChanges lockUsageChanges
+	usageChanges usageChanges
 
 	writeCount, maxWriteCount, byteCount int
 	// merged is closed once the overlay is part of the base, or the store has failed.
@@ -71,7 +71,7 @@ func newOverlay(start uint64, size int) *overlay {
 	buckets := make([]atomic.Pointer[write], (2*size/shardCount+1)*shardCount)
 	return &overlay{
 		start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{}),
-		lockUsageChanges: lockUsageChanges{usages: lockUsages{}},
+		usageChanges: usageChanges{usages: usageTable{}},
 	}
 }
 

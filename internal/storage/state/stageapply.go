@@ -137,7 +137,7 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		return nil, err
 	}
 	prepared.requiredIndexes = make(map[string]int, len(prepared.operations))
-	prepared.writes = writeGroup{tables: map[byte]*writeList{}, keys: make([]string, 0, len(writes)), lockUsages: lockUsages{}}
+	prepared.writes = writeGroup{tables: map[byte]*writeList{}, keys: make([]string, 0, len(writes)), usages: usageTable{}}
 	for index, next := range prepared.operations {
 		if next.isRequired {
 			prepared.requiredIndexes[next.key] = index
@@ -149,14 +149,14 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		case built == nil:
 		case next.predicted != nil || next.kind == operationAppend || next.key[0] == tableStage:
 			prepared.lateIndexes = append(prepared.lateIndexes, index)
-		case built.file != nil:
-			prepared.writes.lockUsages.replaceFile(versions.view.revision.findFileInMemory(built.key), built.file)
+		default:
+			if hasUsage(built.key[0]) {
+				prepared.writes.usages.replaceRecord(built.key, versions.view.revision.findCountedRecord(built.key), built.decoded)
+			}
 			prepared.writes.addWrite(built)
-			if built.file.Lock != nil {
+			if built.file != nil && built.file.Lock != nil {
 				prepared.writes.addWrite(newLockIndexWrite(built))
 			}
-		default:
-			prepared.writes.addWrite(built)
 		}
 	}
 	return prepared, versions.view.getError(nil)

@@ -64,15 +64,18 @@ func (m viewModel) checkView(t *rapid.T, view *View) {
 	}
 }
 
-// checkLockUsage needs the newest view.
-func checkLockUsage(t *rapid.T, view *View) {
-	expected := lockUsages{}
+// checkUsages needs the newest view.
+func checkUsages(t *rapid.T, view *View) {
+	expected := usageTable{}
 	for file := range view.ScanLocks(string(testKeys), "", "") {
-		expected.replaceFile(nil, file)
+		expected.addRecord("", &file.File, 1)
 	}
-	for _, holder := range append(slices.Collect(maps.Keys(expected)), "alice") {
-		if usage := view.GetLockUsage(holder); usage != expected[holder] {
-			t.Fatalf("lock usage of %q = %v; expected %v", holder, usage, expected[holder])
+	for ref := range testKeys.Refs("").Scan(view) {
+		expected.addRecord("", &ref, 1)
+	}
+	for _, key := range append(slices.Collect(maps.Keys(expected)), UsageKey{ResourceLocks, "alice"}, UsageKey{ResourceRefs, ""}) {
+		if usage := view.GetUsage(key); usage != expected[key] {
+			t.Fatalf("usage of %v = %v; expected %v", key, usage, expected[key])
 		}
 	}
 }
@@ -124,7 +127,7 @@ func TestViewsMatchAModelWhereverTheirWritesAre(t *testing.T) {
 			"flush":       func(*rapid.T) { flushStore(t, store) },
 			"": func(rt *rapid.T) {
 				readValue(t, store, func(view *View) any { model.checkView(rt, view); return nil })
-				readValue(t, store, func(view *View) any { checkLockUsage(rt, view); return nil })
+				readValue(t, store, func(view *View) any { checkUsages(rt, view); return nil })
 			},
 		})
 		for view, expected := range openViews {

@@ -14,8 +14,8 @@ type writeGroup struct {
 	tables map[byte]*writeList
 	keys   []string
 	event  Event
-	// lockUsages is the change that the writes make to the view of their preparation.
-	lockUsages lockUsages
+	// usages is the change that the writes make to the view of their preparation.
+	usages usageTable
 
 	byteCount int
 }
@@ -53,7 +53,7 @@ func (o *overlay) addGroup(group *writeGroup, sequence uint64) {
 		list.oldest.nextInTable = newest.Load()
 		newest.Store(list.newest)
 	}
-	o.lockUsageChanges.addUsages(group.lockUsages)
+	o.usageChanges.addUsages(group.usages)
 	o.writeCount += len(group.keys)
 	o.byteCount += group.byteCount
 }
