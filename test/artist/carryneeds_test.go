@@ -74,11 +74,11 @@ func TestCarryTakesReferencedAssetsAndNamesReferencedScripts(t *testing.T) {
 	alice.RunGit("switch", "-c", "props")
 	alice.submitFiles(map[string]string{
 		texture: "texture\x00", texture + ".import": `uid="uid://c4texture"` + "\n",
-		lamp: buildAsset("uid://c4texture"), lamp + ".meta": formatMeta(lampGUID, ""), "Props/Lamps.uasset": "unused",
+		lamp: "uid://c4texture", lamp + ".meta": formatMeta(lampGUID, ""), "Props/Lamps.uasset": "unused",
 	})
 	alice.runCausal("lock", harbor)
 	alice.submitFiles(map[string]string{
-		harbor: buildAsset("guid: "+scriptGUID, "/Game/Props/Lamp"),
+		harbor: "/Game/Props/Lamp, guid: " + scriptGUID,
 		script: "class Flicker {}", script + ".meta": formatMeta(scriptGUID, ""),
 	})
 	alice.submitFiles(map[string]string{script: "", script + ".meta": ""})

@@ -29,6 +29,8 @@ type expectation struct {
 	isSubmit  bool
 	// mayConflict allows a stop at a new file in a renamed directory.
 	mayConflict bool
+	// mayAskAboutRelated allows the question whether a carry takes related files.
+	mayAskAboutRelated bool
 }
 
 // harmlessChecker judges one command by the state before it.
@@ -68,7 +70,7 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 		return expectation{}
 	}
 	if match := singleLockPattern.FindStringSubmatch(command); match != nil {
-		return expectation{reason: c.explainLock(match[2], match[1] != "")}
+		return expectation{reason: c.explainLock(match[2], match[1] != ""), mayAskAboutRelated: c.lacksRelatedFile(match[2])}
 	}
 	if match := landingPattern.FindStringSubmatch(command); match != nil {
 		return c.expectMerge(match[2])
@@ -84,6 +86,9 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 
 func (w *world) checkExpectation(expected expectation, change transition) {
 	if expected.reason == "" || (expected.mayConflict && strings.Contains(change.result.output, "to a directory that the other has moved")) {
+		return
+	}
+	if expected.mayAskAboutRelated && strings.Contains(change.result.output, " --with-related ") {
 		return
 	}
 	w.statistics.record("harmless: "+summarizeCommand(change.advice.command), change.result.exitCode == 0)
@@ -104,6 +109,24 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 			w.report(ruleHarmlessRefused, "%s lacks the change of %s, although %s", state.branch, path, expected.reason)
 		}
 	}
+}
+
+// lacksRelatedFile reports whether the revision of a head in the group of path has a version of another unmergeable
+// file that the branch's tip lacks.
+func (c harmlessChecker) lacksRelatedFile(path string) bool {
+	for _, member := range listGroupPaths(path) {
+		revision := getHead(c.readLinks(member)).revision
+		if revision == "" {
+			continue
+		}
+		for other, theirs := range c.observer.readCommit(revision).files {
+			if getOwnerPath(other) != getOwnerPath(path) && (c.isUnmergeable(other) || c.isUndecided(other)) &&
+				theirs.digest != c.getTip().files[other].digest {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getTip returns the tip of the actor's branch on the server, or base if there is none.

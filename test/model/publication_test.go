@@ -24,13 +24,15 @@ type publicationChecker struct {
 	editedPaths map[string]set
 	// carriedFiles has, for each clone, what locks have taken from other branches in that time.
 	carriedFiles map[string]map[carriedFile]bool
+	// relatedGroups has, for each clone, the files of each lock in that time whose user chose --with-related.
+	relatedGroups map[string][]set
 }
 
 // carriedFile is a version that a lock has put on a local branch.
 type carriedFile struct{ branch, path, digest string }
 
 func newPublicationChecker(o *oracle) *publicationChecker {
-	return &publicationChecker{o, map[string]set{}, map[string]map[carriedFile]bool{}}
+	return &publicationChecker{o, map[string]set{}, map[string]map[carriedFile]bool{}, map[string][]set{}}
 }
 
 func (c *publicationChecker) recordEdits(actor *workingCopy, paths set) {
@@ -63,6 +65,7 @@ func (c *publicationChecker) checkTransition(change transition) {
 	if c.isFullyPushed(actor) {
 		delete(c.editedPaths, actor.commonDirectory)
 		delete(c.carriedFiles, actor.commonDirectory)
+		delete(c.relatedGroups, actor.commonDirectory)
 	}
 }
 
@@ -115,7 +118,13 @@ func (c *publicationChecker) checkCarry(change transition, arguments string, cha
 			named[lock.Path] = true
 		}
 	}
-	needed := c.listNeededPaths(named)
+	if strings.Contains(change.advice.command, " --with-related ") {
+		group := set{}
+		group.add(named)
+		group.add(changed)
+		c.relatedGroups[actor.commonDirectory] = append(c.relatedGroups[actor.commonDirectory], group)
+	}
+	needed := c.listNeededPaths(actor, named)
 	pulledID := w.findPushedBase(actor.state.head)
 	if tip := w.tips[branch]; w.observer.listAncestors(actor.state.head)[tip] {
 		pulledID = tip
@@ -177,7 +186,7 @@ func (c *publicationChecker) isCarryDropped(change transition, path string) bool
 // isRepaired reports a path whose version a catch-up may have to replace, since it is connected to a void link.
 func (c *publicationChecker) isRepaired(actor *workingCopy, path string) bool {
 	scope := c.oracle.world.getScope(actor.state.branch)
-	connected := c.listNeededPaths(set{strings.TrimSuffix(path, sidecarSuffix): true})
+	connected := c.listNeededPaths(actor, set{strings.TrimSuffix(path, sidecarSuffix): true})
 	for key := range c.oracle.voidLinks {
 		if key.scope == scope && connected[key.path] {
 			return true
@@ -201,7 +210,7 @@ func (c *publicationChecker) checkSubmit(change transition) {
 	files := w.observer.readCommit(w.tips[branch]).files
 	base := w.observer.readCommit(w.findPushedBase(w.tips[branch])).files
 	edited := c.editedPaths[actor.commonDirectory]
-	needed := c.listNeededPaths(edited)
+	needed := c.listNeededPaths(actor, edited)
 	for _, path := range base.listChangedPaths(files).subtract(needed).listSorted() {
 		if c.carriedFiles[actor.commonDirectory][carriedFile{branch, path, files[path].digest}] && !c.isRepaired(actor, path) {
 			w.report(rulePublishedUnasked, "%s has the carried change of %s, and the user changed only %v",
@@ -211,8 +220,8 @@ func (c *publicationChecker) checkSubmit(change transition) {
 }
 
 // listNeededPaths returns paths with all that any version of them can need: the
-// other ends of their moves, the binary files that they refer to, and their sidecars.
-func (c *publicationChecker) listNeededPaths(paths set) set {
+// other ends of their moves, the binary files that they refer to or that actor took with them, and their sidecars.
+func (c *publicationChecker) listNeededPaths(actor *workingCopy, paths set) set {
 	needed, knownPaths := set{}, c.oracle.listKnownPaths()
 	for pending := paths.listSorted(); len(pending) > 0; pending = pending[1:] {
 		current := strings.TrimSuffix(pending[0], sidecarSuffix)
@@ -220,6 +229,11 @@ func (c *publicationChecker) listNeededPaths(paths set) set {
 			continue
 		}
 		needed[current], needed[current+sidecarSuffix] = true, true
+		for _, group := range c.relatedGroups[actor.commonDirectory] {
+			if group[current] {
+				pending = append(pending, group.listSorted()...)
+			}
+		}
 		for _, other := range knownPaths {
 			if isBinaryPath(other) && c.isConnected(current, other) {
 				pending = append(pending, other)

@@ -19,7 +19,9 @@ const (
 	mergeableAttribute = "*.unity -lockable\n"
 
 	// gitConfigFormat saves time: clones need no durability, and an offline transfer no retries.
-	gitConfigFormat = testcluster.GitConfigFormat + "[core]\nfsync = none\n[lfs \"transfer\"]\nmaxretries = 1\n"
+	// It restores the question about related files, whose answers the users choose at random.
+	gitConfigFormat = testcluster.GitConfigFormat + "[core]\nfsync = none\n[lfs \"transfer\"]\nmaxretries = 1\n" +
+		"[causal]\nrelated = ask\n"
 )
 
 var (

@@ -94,7 +94,7 @@ func (o *oracle) checkTrunkGains(change transition, trunk string) {
 	carried, _ := w.listCarriedLinks(scope, oldTip, newTip, actor.user)
 	for path, carriedLink := range carried {
 		isTaken := strings.Contains(command, "causal submit") && o.takenVersions[takenVersion{actor.commonDirectory, path, carriedLink.digest}]
-		hasLaterEdit := slices.ContainsFunc(o.publications.listNeededPaths(set{path: true}).listSorted(), func(other string) bool {
+		hasLaterEdit := slices.ContainsFunc(o.publications.listNeededPaths(actor, set{path: true}).listSorted(), func(other string) bool {
 			return slices.ContainsFunc(w.observer.readChain(scope, other), func(edit link) bool {
 				isSquashed := edit.author == actor.user && edit.digest == newFiles[other].digest && edit.digest != oldFiles[other].digest
 				return edit.revision != carriedLink.revision && (gainedCommits[edit.revision] || isSquashed)

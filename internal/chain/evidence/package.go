@@ -23,6 +23,8 @@ func (n name) String() string {
 type objectImport struct {
 	name  name
 	outer objectIndex
+	// externalPackage stores the object, if that is not the package of outer.
+	externalPackage name
 }
 
 type objectExport struct {
@@ -69,10 +71,12 @@ func (p *unrealPackage) readName(r *reader) name {
 func (p *unrealPackage) readImport(r *reader) objectImport {
 	r.readBytes(2 * nameSize) // ClassPackage, ClassName
 	outer := objectIndex(r.readInt32())
-	objectName := p.readName(r)
-	r.skipIf(p.version >= versionImportPackageName, nameSize)
+	result := objectImport{name: p.readName(r), outer: outer}
+	if p.version >= versionImportPackageName {
+		result.externalPackage = p.readName(r)
+	}
 	r.skipIf(p.version >= versionOptionalResources, int32Size)
-	return objectImport{name: objectName, outer: outer}
+	return result
 }
 
 func (p *unrealPackage) readExport(r *reader) objectExport {

@@ -19,12 +19,14 @@ const (
 const (
 	versionOldestLoadable      = 214
 	versionEditorGameFlag      = 365
+	versionSoftPackages        = 384
 	versionGatherableText      = 459
 	versionAssetFlag           = 485
 	versionNameHashes          = 504
 	versionPreloadDependencies = 507
 	versionTemplateIndex       = 508
 	version64BitExportSizes    = 511
+	versionSoftPackageNames    = 514
 	versionLocalizationID      = 516
 	versionImportPackageName   = 520
 	versionOptionalResources   = 1003
@@ -32,13 +34,16 @@ const (
 	versionInheritedExportFlag = 1006
 	versionSoftObjectPaths     = 1008
 	versionScriptOffsets       = 1010
+	versionMetadataOffset      = 1014
+	versionVerseCells          = 1015
 	versionSavedHash           = 1016
 )
 
 // summary is the part of FPackageFileSummary that locates a package's tables.
 type summary struct {
-	version                 int64
-	names, imports, exports table
+	// headerSize is the offset at which the tables end and the data of the exports starts.
+	version, headerSize                  int64
+	names, imports, exports, softObjects table
 }
 
 // readSummary returns false unless r starts with the summary of an uncooked UE4 or UE5 package.
@@ -55,15 +60,23 @@ func readSummary(r *reader) (summary, bool) {
 	if legacyVersion > legacyCustomVersionGUIDs || version < versionOldestLoadable {
 		return summary{}, false
 	}
-	r.readInt32()                                                  // FileVersionLicenseeUE
-	r.skipIf(version >= versionSavedHash, savedHashSize+int32Size) // SavedHash, TotalHeaderSize
-	skipCustomVersions(r, legacyVersion)
-	r.skipIf(version < versionSavedHash, int32Size) // TotalHeaderSize
-	r.readString()                                  // PackageName
+	r.readInt32() // FileVersionLicenseeUE
+	result := summary{version: version}
+	if version >= versionSavedHash {
+		r.readBytes(savedHashSize)
+		result.headerSize = r.readInt32()
+		skipCustomVersions(r, legacyVersion)
+	} else {
+		skipCustomVersions(r, legacyVersion)
+		result.headerSize = r.readInt32()
+	}
+	r.readString() // PackageName
 	flags := r.readInt32()
 
-	result := summary{version: version, names: r.readTableLocation()}
-	r.skipIf(version >= versionSoftObjectPaths, 2*int32Size)
+	result.names = r.readTableLocation()
+	if version >= versionSoftObjectPaths {
+		result.softObjects = r.readTableLocation()
+	}
 	if version >= versionLocalizationID {
 		r.readString()
 	}
@@ -71,6 +84,17 @@ func readSummary(r *reader) (summary, bool) {
 	result.exports = r.readTableLocation()
 	result.imports = r.readTableLocation()
 	return result, !r.hasFailed && flags&filterEditorOnlyFlag == 0
+}
+
+// readSoftPackageLocation continues the summary where readSummary has stopped.
+func readSoftPackageLocation(r *reader, version int64) table {
+	if version < versionSoftPackages {
+		return table{}
+	}
+	r.skipIf(version >= versionVerseCells, 4*int32Size)
+	r.skipIf(version >= versionMetadataOffset, int32Size)
+	r.readInt32() // DependsOffset
+	return r.readTableLocation()
 }
 
 func skipCustomVersions(r *reader, legacyVersion int64) {

@@ -12,6 +12,7 @@ import (
 
 func (a *application) newLockCommand() *cobra.Command {
 	var options artist.LockOptions
+	var includesRelated, omitsRelated bool
 	command := &cobra.Command{
 		Use:     "lock PATH...",
 		Short:   "Lock files, directories or globs: all of them or none",
@@ -24,12 +25,21 @@ func (a *application) newLockCommand() *cobra.Command {
 		},
 		RunE: withResult(a, renderLock, func(ctx context.Context, session *artist.Session, paths []string) (artist.LockResult, error) {
 			options.Paths = paths
+			if includesRelated {
+				options.Related = artist.RelatedIncluded
+			} else if omitsRelated {
+				options.Related = artist.RelatedOmitted
+			}
 			return session.Lock(ctx, options)
 		}),
 	}
 	command.Flags().BoolVar(&options.Sync, "sync", false, "first take the latest edit of each file")
 	command.Flags().BoolVar(&options.Take, "take", false, "like --sync, even for a move, a delete, abandoned work or many files")
 	command.Flags().BoolVar(&options.KeepBoth, "keep-both", false, "like --take, even if that leaves one asset at two paths")
+	command.Flags().BoolVar(&includesRelated, "with-related", false,
+		"like --sync; for a file of an unknown format, also take the assets that were added or changed with it")
+	command.Flags().BoolVar(&omitsRelated, "without-related", false, "like --sync; leave those assets on their branch")
+	command.MarkFlagsMutuallyExclusive("with-related", "without-related")
 	command.Flags().BoolVar(&options.Wait, "wait", false, "queue for files that others hold; implies --sync")
 	command.Flags().BoolVar(&options.Move, "move", false, "take over the locks that you hold in another working copy")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")

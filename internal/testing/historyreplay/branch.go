@@ -68,6 +68,9 @@ func (r *replayer) submitChanges(ctx context.Context, message string, lockedPath
 	if err := r.author.writeChanges(changes); err != nil {
 		return err
 	}
+	if err := r.author.stageDeletes(ctx); err != nil {
+		return err
+	}
 	r.expected.applyChanges(changes)
 	return r.runChecked(ctx, r.author, RefusedCommit, "causal", "submit", "--json", "--message", message)
 }

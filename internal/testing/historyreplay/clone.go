@@ -95,6 +95,15 @@ func (c *clone) writeChanges(changes tree) error {
 	return nil
 }
 
+// stageDeletes confirms the missing files. A submit asks about any other, which an interrupted checkout may have removed.
+func (c *clone) stageDeletes(ctx context.Context) error {
+	paths, err := c.git.Read(ctx, "diff-files", "--name-only", "--diff-filter=D", "-z")
+	if err != nil || paths == "" {
+		return err
+	}
+	return c.git.WithInput(paths).Run(ctx, "update-index", "--force-remove", "-z", "--stdin")
+}
+
 func (c *clone) hasFile(path string) bool {
 	_, err := os.Lstat(filepath.Join(c.git.Directory, path))
 	return err == nil

@@ -37,7 +37,7 @@ var landingMethods = map[string]func(branch string, assets []string) [][]string{
 	"take": func(branch string, assets []string) [][]string {
 		var commands [][]string
 		if len(assets) > 0 {
-			commands = [][]string{{"causal", "lock", "--take", "--", assets[len(assets)/2]}, {"causal", "submit", "--land"}}
+			commands = [][]string{{"causal", "lock", "--take", "--with-related", "--", assets[len(assets)/2]}, {"causal", "submit", "--land"}}
 		}
 		return append(commands, []string{"causal", "merge", branch}, []string{"causal", "submit"})
 	},

@@ -38,6 +38,7 @@ const GitConfigFormat = `[user]
 	setlockablereadonly = false
 [causal]
 	autosetup = false
+	related = without
 `
 
 var repositoryCount atomic.Int64

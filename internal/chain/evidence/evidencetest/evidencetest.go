@@ -11,12 +11,18 @@ import (
 
 // BuildRedirector returns a redirector to targetPackage, such as "/Game/Props/Crate", that ends with payload.
 func BuildRedirector(targetPackage string, payload []byte) []byte {
-	return buildPackage("ObjectRedirector", targetPackage, nil, payload)
+	return buildPackage("ObjectRedirector", targetPackage, nil, nil, payload)
 }
 
 // BuildAsset returns a package that is no redirector, has names in its name table, and ends with payload.
 func BuildAsset(names []string, payload []byte) []byte {
-	return buildPackage("Material", "/Engine/EngineMaterials/DefaultMaterial", names, payload)
+	return buildPackage("Material", "/Engine/EngineMaterials/DefaultMaterial", names, nil, payload)
+}
+
+// BuildSoftReferrer returns a package with a soft reference to the package "<baseName>_<suffix>".
+func BuildSoftReferrer(baseName string, suffix int) []byte {
+	softPackage := encodeIntegers(referencedObjectName+1, suffix+1)
+	return buildPackage("Material", "/Engine/EngineMaterials/DefaultMaterial", []string{baseName}, softPackage, nil)
 }
 
 // Indexes in the name table.
@@ -40,8 +46,8 @@ const (
 )
 
 // buildPackage returns a package with one export of class className, whose data ends with a reference to the asset of
-// referencedPackage.
-func buildPackage(className, referencedPackage string, extraNames []string, payload []byte) []byte {
+// referencedPackage. softTable has the FName of each soft reference.
+func buildPackage(className, referencedPackage string, extraNames []string, softTable, payload []byte) []byte {
 	names := append([]string{
 		"None", "/Script/CoreUObject", "Package", "Class", className, referencedPackage, path.Base(referencedPackage),
 	}, extraNames...)
@@ -57,15 +63,16 @@ func buildPackage(className, referencedPackage string, extraNames []string, payl
 	)
 	data := encodeIntegers(noneName, 0, 0, referencedObjectImport)
 
-	nameOffset := len(encodeSummary(0, 0, 0, 0, 0))
-	importOffset := nameOffset + len(nameTable)
+	nameOffset := len(encodeSummary(0, 0, 0, 0, 0, 0))
+	importOffset := nameOffset + len(nameTable) + len(softTable)
 	exportOffset := importOffset + len(importTable)
 	dataOffset := exportOffset + len(encodeExport(0, 0))
-	summary := encodeSummary(len(names), nameOffset, importOffset, exportOffset, dataOffset)
-	return slices.Concat(summary, nameTable, importTable, encodeExport(len(data), dataOffset), data, payload)
+	summary := encodeSummary(len(names), nameOffset, importOffset, exportOffset, dataOffset, len(softTable))
+	return slices.Concat(summary, nameTable, softTable, importTable, encodeExport(len(data), dataOffset), data, payload)
 }
 
-func encodeSummary(nameCount, nameOffset, importOffset, exportOffset, headerSize int) []byte {
+func encodeSummary(nameCount, nameOffset, importOffset, exportOffset, headerSize, softTableSize int) []byte {
+	const nameSize = 8
 	const legacyVersion, ue3Version, ue4Version = -7, 864, 522
 	return slices.Concat(
 		[]byte{0xc1, 0x83, 0x2a, 0x9e},
@@ -74,6 +81,7 @@ func encodeSummary(nameCount, nameOffset, importOffset, exportOffset, headerSize
 		encodeIntegers(0, nameCount, nameOffset),
 		encodeString(""),
 		encodeIntegers(0, 0, 1, exportOffset, importCount, importOffset),
+		encodeIntegers(0, softTableSize/nameSize, importOffset-softTableSize),
 	)
 }
 

@@ -19,6 +19,8 @@ type carryPlan struct {
 	// revisions and referred are set by planCompleteCarry. referred maps a file to those that it refers to.
 	revisions map[string]oid.ID
 	referred  map[filekey.Key][]filekey.Key
+	// undecidedFiles, also set by planCompleteCarry, need the user's RelatedChoice.
+	undecidedFiles []relatedFile
 	// tipPlan is set if parent is older than the branch's tip. It is the plan for that tip.
 	tipPlan *carryPlan
 }

@@ -2,52 +2,56 @@ package artist
 
 import (
 	"context"
-	"io"
-	"math"
+	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/cli/user/reference"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
-const (
-	// maxSearchedSize is the number of bytes at the start of an asset in which references count.
-	maxSearchedSize = 1 << 30
-	// maxConcurrentSearches bounds the downloads that run at once.
-	maxConcurrentSearches = 8
-)
-
-// referenceSearch finds the files that the files of a carry refer to and that its parent lacks. It runs in the client,
+// referenceSearch finds the files that the files of a carry need and that its parent lacks. It runs in the client,
 // which downloads those bytes for the checkout anyway.
 type referenceSearch struct {
-	workingCopy *workcopy.Copy
-	parent      oid.ID
-	// isSearched has each version that was searched, as its revision followed by its path.
-	isSearched map[string]bool
-	mutex      sync.Mutex
-	// referred maps a carried file to the files that it refers to.
+	reader branchReader
+	choice RelatedChoice
+	// decided has the files that an earlier sync has carried and that are still needed. Their records have the
+	// user's choice for their related files.
+	decided map[filekey.Key]carry.File
+	// isSearched has each version that was searched, and isRequested each one that a plan was requested with.
+	isSearched, isRequested map[fileVersion]bool
+	// referred maps a carried file to the files that it needs.
 	referred map[filekey.Key][]filekey.Key
+	// isReferred has the files that a search has found.
+	isReferred map[filekey.Key]bool
+	// related has the files that the user may have to choose about.
+	related []relatedFile
 }
 
-// planCompleteCarry is planCarry with the files that the carried ones refer to, and so on.
+type fileVersion struct {
+	key      filekey.Key
+	revision string
+}
+
+// planCompleteCarry is planCarry with the files that the carried ones refer to, and so on. If choice is
+// RelatedUndecided, the plan lists the related files that it lacks.
 func (s *Session) planCompleteCarry(
-	ctx context.Context, branch api.Branch, parent oid.ID, paths []string, references ...api.CarryReference,
+	ctx context.Context, local localCarries, parent oid.ID, paths []string, choice RelatedChoice, references ...api.CarryReference,
 ) (carryPlan, error) {
 	search := referenceSearch{
-		workingCopy: s.workingCopy, parent: parent,
-		isSearched: map[string]bool{}, referred: map[filekey.Key][]filekey.Key{},
+		reader: branchReader{workingCopy: s.workingCopy, parent: parent, commitPaths: workcopy.CommitPathCache{}},
+		choice: choice, decided: map[filekey.Key]carry.File{},
+		isSearched: map[fileVersion]bool{}, isRequested: map[fileVersion]bool{},
+		referred: map[filekey.Key][]filekey.Key{}, isReferred: map[filekey.Key]bool{},
+	}
+	for key := range local.FindNeeded(func(key filekey.Key) bool { return local.isHeld[key] }) {
+		search.decided[key] = local.Files[key]
 	}
 	references = slices.Clip(references)
 	for {
-		plan, err := s.planCarry(ctx, branch, parent, paths, references...)
+		plan, err := s.planCarry(ctx, local.branch, parent, paths, references...)
 		if err != nil {
 			return plan, err
 		}
@@ -56,11 +60,21 @@ func (s *Session) planCompleteCarry(
 			return plan, err
 		}
 		found, err := search.searchPlan(ctx, plan)
-		plan.referred = search.referred
-		if err != nil || len(found) == 0 {
+		if err != nil {
 			return plan, err
 		}
-		references = append(references, found...)
+		if references = append(references, found...); len(found) > 0 {
+			continue
+		}
+		plan.referred = search.referred
+		// The others are related files, or kept ones that have become mergeable.
+		plan.MergeableReferences = slices.DeleteFunc(plan.MergeableReferences, func(reference api.CarryReference) bool {
+			return !search.isReferred[filekey.FromPath(reference.Path)]
+		})
+		plan.undecidedFiles, err = search.listUndecidedFiles(plan, func(related []api.CarryReference) (carryPlan, error) {
+			return s.planCarry(ctx, local.branch, parent, paths, slices.Concat(references, related)...)
+		})
+		return plan, err
 	}
 }
 
@@ -68,143 +82,89 @@ func (s *Session) planCompleteCarry(
 func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api.CarryReference, error) {
 	filesByRevision := map[string][]api.CarriedFile{}
 	for _, file := range plan.Files {
-		if version := file.Link.Revision + file.Link.Path; !r.isSearched[version] {
+		if version := (fileVersion{filekey.FromPath(file.Link.Path), file.Link.Revision}); !r.isSearched[version] {
 			r.isSearched[version] = true
-			filesByRevision[file.Link.Revision] = append(filesByRevision[file.Link.Revision], file)
+			filesByRevision[version.revision] = append(filesByRevision[version.revision], file)
 		}
 	}
 	var references []api.CarryReference
-	isPlanned := plan.findKeys()
-	for revision, files := range filesByRevision {
-		found, err := r.searchRevision(ctx, plan.revisions[revision], files)
+	for _, revision := range slices.Sorted(maps.Keys(filesByRevision)) {
+		found, err := r.searchRevision(ctx, plan.revisions[revision], filesByRevision[revision])
 		if err != nil {
 			return nil, err
 		}
-		for _, reference := range found {
-			if key := filekey.FromPath(reference.Path); !isPlanned[key] {
-				isPlanned[key], references = true, append(references, reference)
-			}
-		}
+		references = append(references, found...)
 	}
-	return references, nil
+	return r.selectNewReferences(plan, references), nil
 }
 
-// searchRevision returns the references of files, as revision has them.
-func (r *referenceSearch) searchRevision(
-	ctx context.Context, revision oid.ID, files []api.CarriedFile,
-) ([]api.CarryReference, error) {
-	candidates, err := r.listCandidates(ctx, revision)
-	if err != nil || len(candidates) == 0 {
-		return nil, err
+// selectNewReferences omits the references that were requested before, or that cannot raise a file of plan.
+func (r *referenceSearch) selectNewReferences(plan carryPlan, references []api.CarryReference) (selected []api.CarryReference) {
+	hasHead := map[filekey.Key]bool{}
+	for _, file := range plan.Files {
+		hasHead[filekey.FromPath(file.Link.Path)] = file.Reason == api.CarryRequested
 	}
-	index, err := r.indexCandidates(ctx, revision, candidates)
+	for _, reference := range references {
+		version := fileVersion{filekey.FromPath(reference.Path), reference.Revision}
+		if !hasHead[version.key] && !r.isSearched[version] && !r.isRequested[version] {
+			r.isRequested[version], selected = true, append(selected, reference)
+		}
+	}
+	return selected
+}
+
+// searchRevision returns the references of files, which the carry takes from revision.
+func (r *referenceSearch) searchRevision(ctx context.Context, revision oid.ID, files []api.CarriedFile) ([]api.CarryReference, error) {
+	paths := mapSlice(files, func(file api.CarriedFile) string { return file.Link.Path })
+	branch, referrers, err := r.reader.searchRevision(ctx, revision, paths)
 	if err != nil {
 		return nil, err
 	}
-	versions := make([]workcopy.File, len(files))
-	for offset, file := range files {
-		versions[offset], err = r.workingCopy.LookUpFile(revision, file.Link.Path)
-		if err != nil {
-			return nil, err
+	for index, referrer := range referrers {
+		key := filekey.FromPath(referrer.Path)
+		if decided := r.decided[key]; referrer.CanNeedChoice() && decided.Revision == files[index].Link.Revision {
+			r.referred[key], referrers[index].IsComplete = append(r.referred[key], decided.Needs...), true
 		}
 	}
-	present := slices.DeleteFunc(slices.Clone(versions), workcopy.File.IsAbsent)
-	if err := r.workingCopy.PrefetchFiles(ctx, present); err != nil {
-		return nil, err
-	}
+	decision := branch.Decide(referrers)
 	var references []api.CarryReference
-	var searches errgroup.Group
-	searches.SetLimit(maxConcurrentSearches)
-	for offset, file := range files {
-		searches.Go(func() error {
-			paths, err := r.searchFile(ctx, index, versions[offset])
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			key := filekey.FromPath(file.Link.Path)
-			for _, path := range paths {
-				r.referred[key] = append(r.referred[key], filekey.FromPath(path))
-				references = append(references,
-					api.CarryReference{Path: path, Revision: file.Link.Revision, RequestedPath: file.RequestedPath})
-			}
-			return err
-		})
+	for _, file := range files {
+		needed := decision.Needed[file.Link.Path]
+		references = append(references, listReferences(file, needed...)...)
+		r.addEdges(file.Link.Path, needed...)
+		for _, path := range needed {
+			r.isReferred[filekey.FromPath(path)] = true
+		}
 	}
-	return references, searches.Wait()
+	if len(decision.Related) == 0 || r.choice == RelatedOmitted {
+		return references, nil
+	}
+	relatedPaths := slices.Sorted(maps.Keys(decision.Related))
+	if r.choice == RelatedUndecided {
+		for _, path := range relatedPaths {
+			r.related = append(r.related, relatedFile{path, files[decision.Related[path]]})
+		}
+		return references, nil
+	}
+	// Edges through one referrer keep the record linear in its files.
+	hub := files[decision.Related[relatedPaths[0]]]
+	for _, referrer := range referrers {
+		if referrer.CanNeedChoice() {
+			r.addEdges(referrer.Path, hub.Link.Path)
+		}
+	}
+	r.addEdges(hub.Link.Path, relatedPaths...)
+	return append(references, listReferences(hub, relatedPaths...)...), nil
 }
 
-func (r *referenceSearch) searchFile(
-	ctx context.Context, index *reference.Index, file workcopy.File,
-) (paths []string, err error) {
-	if !file.Mode.IsRegular() {
-		return nil, nil
-	}
-	err = r.workingCopy.ReadContent(ctx, file.ID, math.MaxInt64, func(content io.Reader) (err error) {
-		paths, err = index.FindPaths(io.LimitReader(content, maxSearchedSize))
-		return err
+func (r *referenceSearch) addEdges(sourcePath string, neededPaths ...string) {
+	key := filekey.FromPath(sourcePath)
+	r.referred[key] = append(r.referred[key], mapSlice(neededPaths, filekey.FromPath)...)
+}
+
+// listReferences requests paths as the revision of referrer has them.
+func listReferences(referrer api.CarriedFile, paths ...string) []api.CarryReference {
+	return mapSlice(paths, func(path string) api.CarryReference {
+		return api.CarryReference{Path: path, Revision: referrer.Link.Revision, RequestedPath: referrer.RequestedPath}
 	})
-	return paths, err
-}
-
-// listCandidates returns the files that the history of revision has added, other than sidecars, and the parent lacks.
-func (r *referenceSearch) listCandidates(ctx context.Context, revision oid.ID) ([]string, error) {
-	mergeBase, err := r.workingCopy.FindMergeBase(ctx, r.parent, revision)
-	if err != nil {
-		return nil, err
-	}
-	differences, err := r.workingCopy.Diff(ctx, mergeBase, revision)
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, difference := range differences {
-		if !difference.Old.IsAbsent() || !difference.New.Mode.IsBlob() {
-			continue
-		}
-		ours, err := r.workingCopy.LookUpFile(r.parent, difference.New.Path)
-		if err != nil {
-			return nil, err
-		}
-		hasOwner, err := r.workingCopy.HasSidecarOwner(revision, difference.New.Path)
-		if err != nil {
-			return nil, err
-		}
-		if ours.IsAbsent() && !hasOwner {
-			paths = append(paths, difference.New.Path)
-		}
-	}
-	return paths, nil
-}
-
-// indexCandidates reads the GUIDs of candidates from their sidecars at revision.
-func (r *referenceSearch) indexCandidates(
-	ctx context.Context, revision oid.ID, candidates []string,
-) (*reference.Index, error) {
-	index := reference.NewIndex()
-	var sidecars []workcopy.File
-	var owners []string
-	for _, path := range candidates {
-		index.AddName(path)
-		found, err := r.workingCopy.ListSidecars(revision, path)
-		if err != nil {
-			return nil, err
-		}
-		for _, sidecar := range found {
-			if chain.CanHaveGUID(sidecar.Path) {
-				sidecars, owners = append(sidecars, sidecar), append(owners, path)
-			}
-		}
-	}
-	if err := r.workingCopy.PrefetchFiles(ctx, sidecars); err != nil {
-		return nil, err
-	}
-	for offset, sidecar := range sidecars {
-		content, err := r.workingCopy.ReadSmallFile(ctx, sidecar, chain.MaxSidecarSize)
-		if err != nil {
-			return nil, err
-		}
-		if guid, hasGUID := evidence.ParseGUID(content); hasGUID {
-			index.AddGUID(owners[offset], guid)
-		}
-	}
-	return index, nil
 }

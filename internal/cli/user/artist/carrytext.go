@@ -145,7 +145,7 @@ func (p carryPlan) describeMergeableReferences() []string {
 	}
 	return []string{
 		explain.FormatName(first.RequestedPath) + " refers to " + describePaths(paths) +
-			", which your branch lacks. Mergeable files are not taken.",
+			", which your branch lacks or has in another version. Mergeable files are not taken.",
 		"If you need them, merge all of that work into your branch:  git causal merge " + explain.QuotePaths(source),
 	}
 }

@@ -39,6 +39,8 @@ type LockOptions struct {
 	Take bool
 	// KeepBoth implies Take, and confirms a carry that duplicates an asset or separates it from its sidecar.
 	KeepBoth bool
+	// Related, if set, implies Sync.
+	Related RelatedChoice
 	// Move takes over the locks of the user's other working copies.
 	Move bool
 	// Wait queues for held files, and implies Sync.
@@ -65,7 +67,7 @@ func (o LockOptions) formatCommand() string {
 	if o.Move {
 		command += "--move "
 	}
-	return command + explain.QuotePaths(o.Paths...)
+	return command + o.Related.formatFlag() + explain.QuotePaths(o.Paths...)
 }
 
 // formatWaitCommand returns the command that queues for the files, with the choices that the user has made.
@@ -80,7 +82,7 @@ func (o LockOptions) formatWaitCommand() string {
 	if o.Move {
 		command += "--move "
 	}
-	return command + explain.QuotePaths(o.Paths...)
+	return command + o.Related.formatFlag() + explain.QuotePaths(o.Paths...)
 }
 
 // LockResult is the result of Lock.
@@ -97,7 +99,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	result := LockResult{Synced: []string{}}
 	options.Wait = options.Wait || options.Timeout > 0
 	options.Take = options.Take || options.KeepBoth
-	options.Sync = options.Sync || options.Wait || options.Take
+	options.Sync = options.Sync || options.Wait || options.Take || options.Related != ""
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
 	if options.Sync || s.workingCopy.Branch == "" {
 		if err := s.requireBranch(ctx, options.formatCommand()); err != nil {

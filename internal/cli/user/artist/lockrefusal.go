@@ -55,9 +55,9 @@ func (s *Session) finishRefusedLock(ctx context.Context, job *lockJob, err error
 }
 
 // lockAdvicePattern matches a line that advises a lock command, up to its first path.
-var lockAdvicePattern = regexp.MustCompile(`(?m)^[^:\n]*:  git causal lock (--\w+ )*`)
+var lockAdvicePattern = regexp.MustCompile(`(?m)^[^:\n]*:  git causal lock (--[\w-]+ )*`)
 
-// addChoicesToAdvice adds Take and Move to each lock command that message advises. The server
+// addChoicesToAdvice adds Take, Move and Related to each lock command that message advises. The server
 // writes those without the user's options, so each would ask for the choice that it lacks.
 func (o LockOptions) addChoicesToAdvice(message string) string {
 	return lockAdvicePattern.ReplaceAllStringFunc(message, func(advice string) string {
@@ -66,6 +66,9 @@ func (o LockOptions) addChoicesToAdvice(message string) string {
 		}
 		if o.Move && !strings.Contains(advice, "--move ") {
 			advice += "--move "
+		}
+		if !strings.Contains(advice, "-related ") {
+			advice += o.Related.formatFlag()
 		}
 		return advice
 	})

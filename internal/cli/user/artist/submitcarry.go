@@ -211,7 +211,8 @@ func (s *Session) planWithheldFiles(ctx context.Context, submitted submission, r
 	if !slices.ContainsFunc(withheld, func(file carry.File) bool { return !file.IsMergeable }) {
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
 	}
-	plan, err := s.planReplacingCarry(ctx, local, revision, paths)
+	// The records of held files keep the related files that the user has chosen.
+	plan, err := s.planReplacingCarry(ctx, local, revision, paths, RelatedOmitted)
 	if isOffline(err) { // A cut-off replica accepts a submit of mergeable files, and plans no carry.
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
 	}

@@ -120,12 +120,16 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	}
 	tip = cmp.Or(tip, s.workingCopy.SharedBase)
 	paths := local.listRetakenPaths(job)
-	plan, err := s.planReplacingCarry(ctx, local, tip, paths)
+	choice := s.getRelatedChoice(job.options)
+	plan, err := s.planReplacingCarry(ctx, local, tip, paths, choice)
 	if err != nil {
 		return err
 	}
 	if err := s.requireConfirmation(ctx, job, plan, local.Files); err != nil {
 		return err
+	}
+	if refusal := plan.refuseUndecidedFiles(job); refusal != nil {
+		return refusal
 	}
 	if err := s.refuseDiscardingMerges(ctx, job, branch.Scope); err != nil {
 		return err
@@ -141,7 +145,8 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	err = s.applyCarry(ctx, local, plan, ownCommits)
 	if isObstructed(err) && tip != s.workingCopy.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
-		partial, planError := s.planReplacingCarry(ctx, local, s.workingCopy.SharedBase, paths)
+		// Its further related files are on the branch's tip, which every submit lands on, so they need no choice.
+		partial, planError := s.planReplacingCarry(ctx, local, s.workingCopy.SharedBase, paths, choice)
 		if planError != nil {
 			return planError
 		}
@@ -184,18 +189,14 @@ func (s *Session) hasUnplannedChange(plan carryPlan, tip oid.ID, behind []*api.R
 
 // planReplacingCarry is planCompleteCarry for a carry that replaces those of local.
 func (s *Session) planReplacingCarry(
-	ctx context.Context, local localCarries, parent oid.ID, paths []string,
+	ctx context.Context, local localCarries, parent oid.ID, paths []string, choice RelatedChoice,
 ) (carryPlan, error) {
 	kept := local.listKeptVersions()
-	plan, err := s.planCompleteCarry(ctx, local.branch, parent, paths, kept...)
+	plan, err := s.planCompleteCarry(ctx, local, parent, paths, choice, kept...)
 	// A restore from a backup can drop a carried revision.
 	if len(kept) > 0 && api.GetCode(err) == api.CodeInvalid {
-		return s.planCompleteCarry(ctx, local.branch, parent, paths)
+		return s.planCompleteCarry(ctx, local, parent, paths, choice)
 	}
-	// A kept file may have become mergeable, and no requested file refers to it.
-	plan.MergeableReferences = slices.DeleteFunc(plan.MergeableReferences, func(reference api.CarryReference) bool {
-		return reference.RequestedPath == ""
-	})
 	return plan, err
 }
 

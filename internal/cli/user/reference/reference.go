@@ -1,144 +1,173 @@
-// Package reference finds the files that an asset refers to, by their names and GUIDs in its bytes.
+// Package reference decides which files a carried asset needs.
 //
-// A search reads its input once, in constant memory. Its time does not grow with the number of files. A name or GUID
-// counts only as a whole word, in any case of ASCII letters.
+// An Index finds the files that an asset refers to. For a known format that result is complete. For any other it is a
+// search for names and GUIDs, which misses compressed or encoded references, so Branch.Decide leaves the other files
+// to the user. A search reads its input once, in bounded memory.
 package reference
 
 import (
-	"encoding/binary"
+	"bufio"
 	"errors"
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf16"
 
-	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
 )
 
 const (
-	// prefixLength is the number of bytes by which patterns are indexed, and so their minimum length.
-	prefixLength = 3
-	// minStemLength is the length from which a name counts without its extension and directory. Compressed data has
-	// a given word of 3 letters once in 4 MB, and one of 4 letters once in 500 MB.
-	minStemLength = 4
-	chunkSize     = 256 << 10
+	// maxSearchedSize is the number of bytes of an asset, before and after decompression, that a search reads.
+	maxSearchedSize = 1 << 30
+	// maxParsedSize is the size of the largest header that a search holds in memory.
+	maxParsedSize = 64 << 20
+	// headerSize is the number of bytes by which a format is recognized.
+	headerSize = 64 << 10
 )
 
-// numberSuffix is the part of a name that Unreal stores as an integer, outside the name table.
-var numberSuffix = regexp.MustCompile(`_(0|[1-9][0-9]*)$`)
+var errTooLarge = errors.New("the content exceeds maxSearchedSize")
 
-// Index has the files to search for. Searches may run concurrently once all files are added.
+// Target is a file that an asset may refer to.
+type Target struct {
+	Path string
+	// GUIDs are its Unity GUID or Godot uid, as evidence.ParseGUID returns them.
+	GUIDs []string
+}
+
+// Result is the outcome of a search.
+type Result struct {
+	// Paths are the targets that the asset refers to, sorted.
+	Paths []string
+	// IsComplete reports that the asset parsed as a known format, so that it refers to no other target.
+	IsComplete bool
+}
+
+// Index has the targets to search for. It is immutable, so searches may run concurrently.
 type Index struct {
-	pathsByPattern map[string][]string
-	// lengths has the distinct lengths of the patterns with each prefix.
-	lengths map[[prefixLength]byte][]int
-	// hasStart is true for the first two bytes of each pattern.
-	hasStart  [1 << 16]bool
-	maxLength int
+	// names has the patterns for unknown formats, guids the GUIDs as text, and fileNames the patterns for models.
+	names, guids, fileNames *wordMatcher
+	binaryIDs               *binaryMatcher
+	pathsByKey              map[filekey.Key][]string
+	pathsByGUID             map[string][]string
+	// packagesByKey has the Unreal packages by evidence.GetPathKey, and packagesByOwner by getExternalOwner.
+	packagesByKey   map[string][]string
+	packagesByOwner map[filekey.Key][]string
+	// hasSequence reports a target that may be one frame or tile of a sequence.
+	hasSequence bool
 }
 
-// NewIndex returns an empty index.
-func NewIndex() *Index {
-	return &Index{pathsByPattern: map[string][]string{}, lengths: map[[prefixLength]byte][]int{}}
-}
-
-// AddName makes searches find filePath by its name.
-func (i *Index) AddName(filePath string) {
-	name := path.Base(filePath)
-	stem := strings.TrimSuffix(name, path.Ext(name))
-	directory := path.Base(path.Dir(filePath)) + "/"
-	patterns := []string{name, directory + stem}
-	if len(stem) >= minStemLength {
-		patterns[1] = stem
+// NewIndex returns the index of targets.
+func NewIndex(targets []Target) *Index {
+	i := &Index{
+		names: newWordMatcher(), guids: newWordMatcher(), fileNames: newWordMatcher(), binaryIDs: newBinaryMatcher(),
+		pathsByKey: map[filekey.Key][]string{}, pathsByGUID: map[string][]string{},
+		packagesByKey: map[string][]string{}, packagesByOwner: map[filekey.Key][]string{},
 	}
-	if evidence.CanBeRedirector(filePath) && numberSuffix.MatchString(stem) {
-		patterns = append(patterns, directory+numberSuffix.ReplaceAllString(stem, "")+"\x00")
-	}
-	for _, pattern := range patterns {
-		i.addPattern([]byte(pattern), filePath)
-		// Unreal stores a name that is not ASCII as UTF-16.
-		if !filekey.IsASCII(filePath) {
-			encoded, _ := binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune(pattern))) // A slice has a size.
-			i.addPattern(encoded, filePath)
+	i.fileNames.matchesPrefixes, i.guids.matchesPrefixes = true, true
+	for _, target := range targets {
+		key := filekey.FromPath(target.Path)
+		i.pathsByKey[key] = append(i.pathsByKey[key], target.Path)
+		i.addName(target.Path)
+		i.addFileName(target.Path)
+		i.addPackage(target.Path)
+		for _, guid := range target.GUIDs {
+			i.pathsByGUID[guid] = append(i.pathsByGUID[guid], target.Path)
+			i.names.addPattern(guid, target.Path)
+			i.guids.addPattern(guid, target.Path)
+			i.binaryIDs.addPattern(encodeUnityGUID(guid), target.Path)
+			i.binaryIDs.addPattern(encodeGodotUID(guid), target.Path)
 		}
 	}
+	return i
 }
 
-// AddGUID makes searches find filePath by guid.
-func (i *Index) AddGUID(filePath, guid string) { i.addPattern([]byte(guid), filePath) }
-
-func (i *Index) addPattern(pattern []byte, filePath string) {
-	if len(pattern) < prefixLength {
-		return
-	}
-	lowerASCII(pattern)
-	i.pathsByPattern[string(pattern)] = append(i.pathsByPattern[string(pattern)], filePath)
-	if prefix := [prefixLength]byte(pattern); !slices.Contains(i.lengths[prefix], len(pattern)) {
-		i.lengths[prefix] = append(i.lengths[prefix], len(pattern))
-	}
-	i.hasStart[binary.LittleEndian.Uint16(pattern)] = true
-	i.maxLength = max(i.maxLength, len(pattern))
+// asset is a file that is being searched.
+type asset struct {
+	path string
+	// extension is in lower case, with its dot.
+	extension string
+	// header has up to headerSize bytes from the start of content.
+	header  string
+	content io.Reader
 }
 
-// FindPaths returns the sorted paths of the files that content refers to.
-func (i *Index) FindPaths(content io.Reader) ([]string, error) {
-	isFound := map[string]bool{}
-	// buffer[0] is the byte before the text that is still to be searched.
-	buffer := make([]byte, 1, chunkSize+i.maxLength+2)
-	for isLast := false; !isLast; {
-		count, err := io.ReadFull(content, buffer[len(buffer):cap(buffer)])
-		isLast = errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-		if err != nil && !isLast {
-			return nil, err
-		}
-		lowerASCII(buffer[len(buffer) : len(buffer)+count])
-		buffer = buffer[:len(buffer)+count]
-		end := len(buffer)
-		if !isLast {
-			end -= i.maxLength
-		}
-		i.searchChunk(buffer, end, isFound)
-		buffer = buffer[:copy(buffer, buffer[end-1:])]
-	}
-	var paths []string
-	for pattern := range isFound {
-		paths = append(paths, i.pathsByPattern[pattern]...)
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths), nil
+// format is a file format whose references are known.
+type format struct {
+	// matchAsset does not read the asset's content.
+	matchAsset func(asset) bool
+	search     func(*Index, asset) Result
 }
 
-// searchChunk adds to isFound the patterns that start in text[1:end].
-func (i *Index) searchChunk(text []byte, end int, isFound map[string]bool) {
-	for start := 1; start < end && start+prefixLength <= len(text); start++ {
-		if !i.hasStart[binary.LittleEndian.Uint16(text[start:])] || isInsideWord(text, start) {
-			continue
-		}
-		for _, length := range i.lengths[[prefixLength]byte(text[start:])] {
-			if start+length > len(text) || isInsideWord(text, start+length) {
-				continue
-			}
-			if word := text[start : start+length]; i.pathsByPattern[string(word)] != nil && !isFound[string(word)] {
-				isFound[string(word)] = true
-			}
-		}
+var knownFormats = []format{
+	{isMedia, func(*Index, asset) Result { return Result{IsComplete: true} }},
+	{isUnrealPackage, (*Index).searchUnrealPackage},
+	{isUnityText, (*Index).searchUnityText},
+	{isUnityBinary, (*Index).searchUnityBinary},
+	{isGodotResource, (*Index).searchGodotResource},
+	{isCompressedGodotResource, (*Index).searchCompressedGodotResource},
+	{isFBX, (*Index).searchFileNames},
+	{isCollada, (*Index).searchFileNames},
+	{isWavefront, (*Index).searchFileNames},
+	{isGLTF, (*Index).searchGLTF},
+	{isBlend, (*Index).searchBlend},
+}
+
+// Search returns the targets that the file at filePath refers to. It fails only if a read of content does.
+func (i *Index) Search(filePath string, content io.Reader) (Result, error) {
+	source := newBoundedReader(content)
+	buffered := bufio.NewReaderSize(source, headerSize)
+	header, _ := buffered.Peek(headerSize) // source records the error.
+	file := asset{path: filePath, extension: getExtension(filePath), header: string(header), content: buffered}
+	search := (*Index).searchUnknownFormat
+	if offset := slices.IndexFunc(knownFormats, func(known format) bool { return known.matchAsset(file) }); offset >= 0 {
+		search = knownFormats[offset].search
 	}
-}
-
-// isInsideWord reports whether the bytes before and at offset belong to one word.
-func isInsideWord(text []byte, offset int) bool {
-	return offset < len(text) && isWordByte(text[offset-1]) && isWordByte(text[offset])
-}
-
-func isWordByte(character byte) bool {
-	return character == '_' || (character >= 'a' && character <= 'z') || (character >= '0' && character <= '9')
-}
-
-func lowerASCII(text []byte) {
-	for index, character := range text {
-		text[index] = filekey.LowerASCII(character)
+	result := search(i, file)
+	if source.err != nil && !errors.Is(source.err, errTooLarge) {
+		return Result{}, source.err
 	}
+	paths := slices.Concat(result.Paths, i.packagesByOwner[getPackageOwnerKey(filePath)])
+	paths = slices.Sorted(slices.Values(slices.DeleteFunc(paths, func(found string) bool { return found == filePath })))
+	return Result{Paths: slices.Compact(paths), IsComplete: result.IsComplete && source.err == nil}, nil
+}
+
+// boundedReader fails after maxSearchedSize bytes. It records its first error other than io.EOF, so that a parser can
+// treat every error as the end of its input.
+type boundedReader struct {
+	source    io.Reader
+	readCount int64
+	err       error
+}
+
+func newBoundedReader(source io.Reader) *boundedReader { return &boundedReader{source: source} }
+
+func (r *boundedReader) Read(buffer []byte) (int, error) {
+	if r.err == nil && r.readCount > maxSearchedSize {
+		r.err = errTooLarge
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	count, err := r.source.Read(buffer)
+	r.readCount += int64(count)
+	if !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return count, err
+}
+
+func getExtension(filePath string) string { return strings.ToLower(path.Ext(filePath)) }
+
+// getStem returns the name of filePath without its directory and extension.
+func getStem(filePath string) string {
+	return strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
+}
+
+func hasAnyPrefix(text string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(text, prefix) })
+}
+
+// getText returns the header without a byte order mark and leading white space.
+func (a asset) getText() string {
+	return strings.TrimLeft(strings.TrimPrefix(a.header, "\ufeff"), " \t\r\n")
 }

@@ -1,0 +1,175 @@
+package artist
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/reference"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// maxConcurrentSearches bounds the downloads that run at once.
+	maxConcurrentSearches = 8
+	// maxEmbeddedUIDFileSize is the size of the largest Godot resource that is downloaded only for its uid.
+	maxEmbeddedUIDFileSize = 64 << 20
+)
+
+// branchReader reads what package reference needs from the branches that a carry on parent takes files from.
+type branchReader struct {
+	workingCopy *workcopy.Copy
+	parent      oid.ID
+	commitPaths workcopy.CommitPathCache
+}
+
+// searchRevision returns the branch up to revision, and the result of a search of each of paths as revision has it.
+// It returns no referrer if there is nothing to find.
+func (r branchReader) searchRevision(ctx context.Context, revision oid.ID, paths []string) (reference.Branch, []reference.Referrer, error) {
+	var branch reference.Branch
+	var err error
+	if branch.Changes, err = r.listChanges(ctx, revision); err != nil {
+		return branch, nil, err
+	}
+	if branch.Commits, err = r.workingCopy.ListCommitPaths(ctx, revision, r.parent, r.commitPaths); err != nil {
+		return branch, nil, err
+	}
+	targets := branch.ListTargets(paths)
+	isOtherFile := func(path string) bool { return filekey.GetGroupPath(path) != filekey.GetGroupPath(paths[0]) }
+	if len(targets) == 0 || !slices.ContainsFunc(slices.Concat(targets, paths), isOtherFile) {
+		return branch, nil, nil
+	}
+	index, err := r.indexTargets(ctx, revision, targets)
+	if err != nil {
+		return branch, nil, err
+	}
+	referrers, err := r.searchFiles(ctx, index, revision, paths)
+	return branch, referrers, err
+}
+
+// listChanges omits submodules, and the sidecars of directories, which addDirectorySidecars adds.
+func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]reference.Change, error) {
+	mergeBase, err := r.workingCopy.FindMergeBase(ctx, r.parent, revision)
+	if err != nil {
+		return nil, err
+	}
+	differences, err := r.workingCopy.Diff(ctx, mergeBase, revision)
+	if err != nil {
+		return nil, err
+	}
+	var changes []reference.Change
+	for _, difference := range differences {
+		theirs := difference.New
+		ours, err := r.workingCopy.LookUpFile(r.parent, theirs.Path)
+		if err != nil {
+			return nil, err
+		}
+		change := reference.Change{Path: theirs.Path, Kind: reference.Modified}
+		switch {
+		case ours.ID == theirs.ID, !theirs.IsAbsent() && !theirs.Mode.IsBlob():
+			continue
+		case theirs.IsAbsent():
+			change.Kind = reference.Deleted
+		case ours.IsAbsent() && difference.Old.IsAbsent():
+			change.Kind = reference.Added
+		}
+		hasOwner, err := r.workingCopy.HasSidecarOwner(revision, theirs.Path)
+		if err != nil {
+			return nil, err
+		}
+		if hasOwner {
+			owner, err := r.workingCopy.LookUpFile(revision, filekey.GetGroupPath(theirs.Path))
+			if err != nil {
+				return nil, err
+			}
+			if !owner.Mode.IsBlob() {
+				continue
+			}
+			change.OwnerPath = owner.Path
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// indexTargets reads the GUIDs of paths at revision, from their sidecars or their own headers.
+func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths []string) (*reference.Index, error) {
+	targets := make([]reference.Target, len(paths))
+	// sources are the files that can have a GUID, and targetIndexes has the target of each.
+	var sources []workcopy.File
+	var targetIndexes []int
+	for index, path := range paths {
+		targets[index].Path = path
+		files, err := r.workingCopy.ListSidecars(revision, path)
+		if err != nil {
+			return nil, err
+		}
+		files = slices.DeleteFunc(files, func(sidecar workcopy.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
+		if reference.CanEmbedUID(path) {
+			file, err := r.workingCopy.LookUpFile(revision, path)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file)
+		}
+		sources, targetIndexes = append(sources, files...), append(targetIndexes, slices.Repeat([]int{index}, len(files))...)
+	}
+	guids := make([]string, len(sources))
+	err := r.visitFiles(ctx, sources, func(index int, file workcopy.File) error {
+		if reference.CanEmbedUID(file.Path) {
+			return r.workingCopy.ReadContent(ctx, file.ID, maxEmbeddedUIDFileSize, func(content io.Reader) error {
+				guids[index] = reference.ReadEmbeddedUID(content)
+				return nil
+			})
+		}
+		content, err := r.workingCopy.ReadSmallFile(ctx, file, chain.MaxSidecarSize)
+		guids[index], _ = evidence.ParseGUID(content)
+		return err
+	})
+	for index, guid := range guids {
+		if target := &targets[targetIndexes[index]]; guid != "" {
+			target.GUIDs = append(target.GUIDs, guid)
+		}
+	}
+	return reference.NewIndex(targets), err
+}
+
+// searchFiles returns one referrer per path. A deleted file, an empty one and a symbolic link refer to nothing.
+func (r branchReader) searchFiles(ctx context.Context, index *reference.Index, revision oid.ID, paths []string) ([]reference.Referrer, error) {
+	files, err := r.workingCopy.LookUpFiles(revision, paths)
+	if err != nil {
+		return nil, err
+	}
+	referrers := mapSlice(paths, func(path string) reference.Referrer {
+		return reference.Referrer{Path: path, Result: reference.Result{IsComplete: true}}
+	})
+	return referrers, r.visitFiles(ctx, files, func(offset int, file workcopy.File) error {
+		return r.workingCopy.ReadContent(ctx, file.ID, math.MaxInt64, func(content io.Reader) (err error) {
+			referrers[offset].Result, err = index.Search(file.Path, content)
+			return err
+		})
+	})
+}
+
+// visitFiles fetches the blobs of the regular ones among files, and calls visit for them concurrently.
+func (r branchReader) visitFiles(ctx context.Context, files []workcopy.File, visit func(index int, file workcopy.File) error) error {
+	isIrregular := func(file workcopy.File) bool { return !file.Mode.IsRegular() }
+	if err := r.workingCopy.PrefetchFiles(ctx, slices.DeleteFunc(slices.Clone(files), isIrregular)); err != nil {
+		return err
+	}
+	var visits errgroup.Group
+	visits.SetLimit(maxConcurrentSearches)
+	for index, file := range files {
+		if !isIrregular(file) {
+			visits.Go(func() error { return visit(index, file) })
+		}
+	}
+	return visits.Wait()
+}
