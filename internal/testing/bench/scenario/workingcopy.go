@@ -26,6 +26,8 @@ const userConfigFormat = `[user]
 	required = true
 [gc]
 	auto = 0
+[causal]
+	related = without
 `
 
 // workingCopy is the clone of a user whom no workload uses, isolated from the machine's Git configuration.
