@@ -247,7 +247,7 @@ func (p *carryPlanner) describeFile(raised *closureFile) (CarriedFile, error) {
 	case isRequired:
 		file.Reason = origin.reason
 	case raised.reason.sidecar != "":
-		file.Reason = ReasonReferenced
+		file.Reason = ReasonSidecar
 	case raised.reason.isRetracted:
 		file.Reason = ReasonRetracted
 	case link.Content.IsZero() || link.Move.IsSource():
