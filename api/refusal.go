@@ -21,6 +21,7 @@ const (
 	CodeDiscardsEdit    Code = "discards_edit"    // A merge keeps older content than one of its parents.
 	CodeUnchosenEdit    Code = "unchosen_edit"    // A push without the option "land" brings an unlanded edit to a trunk.
 	CodeConflictMarkers Code = "conflict_markers" // An edit is an unresolved merge of LFS pointers.
+	CodeNotLFSPointer   Code = "not_lfs_pointer"  // A file with the LFS filter is not stored as Git LFS would store it.
 	CodeKeyClash        Code = "key_clash"        // Two paths in a tree have one file key.
 	CodeAmbiguousScope  Code = "ambiguous_scope"  // A new branch could join several scopes.
 	CodeMissingObject   Code = "missing_object"   // A Git or LFS object was not uploaded.

@@ -10,6 +10,8 @@
 //   - A line counts although it has a byte order mark, no-break spaces in place
 //     of all spaces, a trailing comment, or "lockable" in another letter case.
 //     Git would leave its files unprotected.
+//
+// FilterMatcher evaluates the attribute filter, without those differences.
 package gitattr
 
 import (
@@ -78,6 +80,21 @@ const (
 	mergeIndex
 )
 
+// dialect selects the attributes that a Matcher tracks, and how it reads their files.
+type dialect struct {
+	// names has the attributes in the order of their indexes.
+	names []string
+	// isExact turns off the package's differences from Git.
+	isExact bool
+}
+
+func (d dialect) foldPath(text string) string {
+	if d.isExact {
+		return text
+	}
+	return string(filekey.FromPath(text))
+}
+
 // Matcher holds the rules of all attributes files of one tree. It is immutable.
 type Matcher struct {
 	// directories is keyed by the directory's key with a trailing "/", or "".
@@ -110,11 +127,15 @@ type assignment struct {
 // NewMatcher parses files. It returns a *FileError for one that is too large or
 // is not text. Like Git, it skips malformed lines.
 func NewMatcher(files []File) (*Matcher, error) {
+	return dialect{names: []string{lockableIndex: "lockable", mergeIndex: "merge"}}.newMatcher(files)
+}
+
+func (d dialect) newMatcher(files []File) (*Matcher, error) {
 	totalSize := 0
 	linesByFile := make([][]line, len(files))
 	macros := map[string][]namedState{"binary": {{"merge", Unset}}}
 	for fileIndex, file := range files {
-		lines, err := parseFile(file)
+		lines, err := d.parseFile(file)
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +150,7 @@ func NewMatcher(files []File) (*Matcher, error) {
 			}
 		}
 	}
-	indexes := indexAttributes(macros)
+	indexes := indexAttributes(d.names, macros)
 	matcher := &Matcher{directories: map[string]*directory{}, macros: make([][]assignment, len(indexes))}
 	for name, index := range indexes {
 		matcher.macros[index] = selectAssignments(macros[name], indexes)
@@ -137,23 +158,27 @@ func NewMatcher(files []File) (*Matcher, error) {
 	for fileIndex, file := range files {
 		directoryPath, _ := path.Split(file.Path)
 		for _, line := range linesByFile[fileIndex] {
-			matcher.addRule(string(filekey.FromPath(directoryPath)), line.name, selectAssignments(line.states, indexes))
+			if compiled, isValid := d.compilePattern(line.name); isValid {
+				matcher.addRule(d.foldPath(directoryPath), rule{line.name, compiled, selectAssignments(line.states, indexes)})
+			}
 		}
 	}
 	return matcher, nil
 }
 
-// indexAttributes numbers the attributes that Lookup returns and every macro
-// that can change one of them.
-func indexAttributes(macros map[string][]namedState) map[string]int {
+// indexAttributes numbers names and every macro that can change one of them.
+func indexAttributes(names []string, macros map[string][]namedState) map[string]int {
 	users := map[string][]string{}
 	for _, name := range slices.Sorted(maps.Keys(macros)) {
 		for _, state := range macros[name] {
 			users[state.name] = append(users[state.name], name)
 		}
 	}
-	indexes := map[string]int{"lockable": lockableIndex, "merge": mergeIndex}
-	for queue := []string{"lockable", "merge"}; len(queue) > 0; queue = queue[1:] {
+	indexes := map[string]int{}
+	for index, name := range names {
+		indexes[name] = index
+	}
+	for queue := slices.Clone(names); len(queue) > 0; queue = queue[1:] {
 		for _, name := range users[queue[0]] {
 			if _, isIndexed := indexes[name]; !isIndexed {
 				indexes[name] = len(indexes)
@@ -174,9 +199,8 @@ func selectAssignments(states []namedState, indexes map[string]int) []assignment
 	return assignments
 }
 
-func (m *Matcher) addRule(directoryKey, text string, assignments []assignment) {
-	compiled, isValid := compilePattern(text)
-	if !isValid || len(assignments) == 0 {
+func (m *Matcher) addRule(directoryKey string, added rule) {
+	if len(added.assignments) == 0 {
 		return
 	}
 	target := m.directories[directoryKey]
@@ -184,19 +208,23 @@ func (m *Matcher) addRule(directoryKey, text string, assignments []assignment) {
 		target = &directory{byExtension: map[string][]int{}}
 		m.directories[directoryKey] = target
 	}
-	if extension := compiled.getExtension(); extension != "" {
+	if extension := added.pattern.getExtension(); extension != "" {
 		target.byExtension[extension] = append(target.byExtension[extension], len(target.rules))
 	} else {
 		target.general = append(target.general, len(target.rules))
 	}
-	target.rules = append(target.rules, rule{text, compiled, assignments})
+	target.rules = append(target.rules, added)
 }
 
 // Lookup returns the attributes of the file that has key.
 func (m *Matcher) Lookup(key filekey.Key) Attributes {
 	var buffer [16]State
-	states := slices.Grow(buffer[:0], len(m.macros))[:len(m.macros)]
-	filePath := string(key)
+	return newAttributes(m.resolveStates(string(key), buffer[:0]))
+}
+
+// resolveStates returns the state of each tracked attribute, or "" if no rule assigns one. buffer is empty and zeroed.
+func (m *Matcher) resolveStates(filePath string, buffer []State) []State {
+	states := slices.Grow(buffer, len(m.macros))[:len(m.macros)]
 	extension := path.Ext(filePath)
 	// The deepest directory has the highest precedence.
 	for end := len(filePath); end >= 0; {
@@ -205,7 +233,7 @@ func (m *Matcher) Lookup(key filekey.Key) Attributes {
 			m.applyDirectory(found, filePath[end+1:], extension, states)
 		}
 	}
-	return newAttributes(states)
+	return states
 }
 
 // applyDirectory applies the rules that match relativePath, last rule first.

@@ -28,22 +28,25 @@ type namedState struct {
 	state State
 }
 
-func parseFile(file File) ([]line, error) {
+func (d dialect) parseFile(file File) ([]line, error) {
 	if len(file.Content) > MaxFileSize {
 		return nil, &FileError{file.Path, fmt.Sprintf("is larger than the limit of %d bytes", MaxFileSize)}
 	}
 	content := strings.TrimPrefix(string(file.Content), "\ufeff")
-	text, _, err := transform.String(unicode.BOMOverride(encoding.Nop.NewDecoder()), content)
+	text, err := content, error(nil)
+	if !d.isExact {
+		text, _, err = transform.String(unicode.BOMOverride(encoding.Nop.NewDecoder()), content)
+	}
 	if err != nil || strings.ContainsRune(text, 0) {
 		return nil, &FileError{file.Path, "contains a NUL byte or has an unknown encoding; save it as UTF-8"}
 	}
 	separator := "\n"
-	if !strings.Contains(text, separator) {
+	if !d.isExact && !strings.Contains(text, separator) {
 		separator = "\r"
 	}
 	var lines []line
 	for lineText := range strings.SplitSeq(text, separator) {
-		if parsed, isValid := parseLine(lineText); isValid {
+		if parsed, isValid := d.parseLine(lineText); isValid {
 			lines = append(lines, parsed)
 		}
 	}
@@ -51,9 +54,12 @@ func parseFile(file File) ([]line, error) {
 }
 
 // parseLine returns false for a blank line, a comment and a line that Git ignores.
-func parseLine(text string) (line, bool) {
-	trimmed := strings.TrimLeft(text, blanks+"\ufeff")
-	if !strings.ContainsAny(strings.TrimRight(trimmed, blanks), blanks) {
+func (d dialect) parseLine(text string) (line, bool) {
+	trimmed := strings.TrimLeft(text, blanks)
+	if !d.isExact {
+		trimmed = strings.TrimLeft(trimmed, blanks+"\ufeff")
+	}
+	if !d.isExact && !strings.ContainsAny(strings.TrimRight(trimmed, blanks), blanks) {
 		trimmed = strings.TrimLeft(strings.ReplaceAll(trimmed, "\u00a0", " "), blanks)
 	}
 	if trimmed == "" || trimmed[0] == '#' || len(text) >= maxLineLength {
@@ -72,7 +78,7 @@ func parseLine(text string) (line, bool) {
 		return line{}, false
 	}
 	for field := range strings.FieldsFuncSeq(rest, func(r rune) bool { return strings.ContainsRune(blanks, r) }) {
-		if field[0] == '#' {
+		if !d.isExact && field[0] == '#' {
 			break
 		}
 		state := parseState(field)

@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"path"
 	"strings"
-
-	"causal.example/causal/internal/chain/filekey"
 )
 
 // pattern is a compiled wildmatch pattern. Matching takes time proportional to
@@ -23,7 +21,7 @@ type segment struct {
 	isGlobstar bool
 }
 
-// token is a case-folded literal, one byte out of a set, or else "*".
+// token is a literal that dialect.foldPath has converted, one byte out of a set, or else "*".
 type token struct {
 	literal string
 	set     *byteSet
@@ -32,13 +30,13 @@ type token struct {
 func (t token) isStar() bool { return t.literal == "" && t.set == nil }
 
 // compilePattern returns false for a pattern that matches no file.
-func compilePattern(text string) (pattern, bool) {
+func (d dialect) compilePattern(text string) (pattern, bool) {
 	if text == "" || strings.HasSuffix(text, "/") {
 		return pattern{}, false
 	}
 	compiled := pattern{isBaseName: !strings.Contains(text, "/")}
 	for rest := strings.TrimPrefix(text, "/"); rest != ""; {
-		tokens, remainder, isValid := cutSegment(rest)
+		tokens, remainder, isValid := d.cutSegment(rest)
 		if !isValid {
 			return pattern{}, false
 		}
@@ -55,11 +53,11 @@ func compilePattern(text string) (pattern, bool) {
 }
 
 // cutSegment compiles text up to the first separator and returns what follows it.
-func cutSegment(text string) (tokens []token, rest string, isValid bool) {
+func (d dialect) cutSegment(text string) (tokens []token, rest string, isValid bool) {
 	var literal []byte
 	flushLiteral := func() {
 		if len(literal) > 0 {
-			tokens, literal = append(tokens, token{literal: string(filekey.FromPath(string(literal)))}), nil
+			tokens, literal = append(tokens, token{literal: d.foldPath(string(literal))}), nil
 		}
 	}
 	for rest = text; rest != ""; {
@@ -76,7 +74,7 @@ func cutSegment(text string) (tokens []token, rest string, isValid bool) {
 			continue
 		case '[':
 			var set byteSet
-			if set, rest, isValid = cutBracket(rest); !isValid {
+			if set, rest, isValid = d.cutBracket(rest); !isValid {
 				return nil, "", false
 			}
 			var isSingle bool
@@ -203,7 +201,7 @@ var characterClasses = map[string]string{
 }
 
 // cutBracket compiles the bracket expression that starts after "[".
-func cutBracket(text string) (set byteSet, rest string, isValid bool) {
+func (d dialect) cutBracket(text string) (set byteSet, rest string, isValid bool) {
 	isNegated := strings.HasPrefix(text, "!") || strings.HasPrefix(text, "^")
 	if rest = text; isNegated {
 		rest = text[1:]
@@ -218,7 +216,9 @@ func cutBracket(text string) (set byteSet, rest string, isValid bool) {
 			set[index] = ^set[index]
 		}
 	}
-	set.foldCase()
+	if !d.isExact {
+		set.foldCase()
+	}
 	return set, rest[1:], true
 }
 

@@ -188,7 +188,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 		return err
 	}
 	push.bases = added.boundary
-	push.LFSObjects, err = objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+	push.LFSObjects, err = objects.confirmLFSObjects(attempt, added.ids, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 		return s.localObjects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
 	})
 	return err

@@ -49,9 +49,9 @@ type newObjects struct {
 // large for it is replicated after the evaluation, so a refused push sends nothing. The set of
 // accepted commits only grows, so earlier work stays valid until a garbage collection begins.
 func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
-	gcEpoch, tips := objects.keys.GCEpoch().GetVersion(objects.txn), listNewTips(p.commands)
+	gcEpoch := objects.keys.GCEpoch().GetVersion(objects.txn)
 	if p.prepared == nil || p.prepared.gcEpoch != gcEpoch {
-		prepared := objects.listPushedObjects(rules, tips, gcEpoch)
+		prepared := objects.listPushedObjects(rules, p, gcEpoch)
 		prepared.confirmLFSObjects(p.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 			return objects.requireConfirmedLFS(gcEpoch, needed)
 		})
@@ -164,12 +164,12 @@ type lfsConfirmer func(objects []blobstore.Object) (missing []blobstore.Object, 
 
 // confirmLFSObjects returns the LFS objects without a record that roots
 // introduce. It refuses the push if confirm reports any of them missing.
-func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm lfsConfirmer) ([]blobstore.Object, error) {
-	pointers, err := h.listLFSPointers(roots)
+func (h *history) confirmLFSObjects(attempt *pushAttempt, roots []oid.ID, confirm lfsConfirmer) ([]blobstore.Object, error) {
+	pointers, err := h.listLFSPointers(attempt, roots)
 	if err != nil {
 		return nil, err
 	}
-	return pointers.confirm(options, confirm)
+	return pointers.confirm(attempt.options, confirm)
 }
 
 // lfsPointers are the LFS pointers that a push introduces.
@@ -182,12 +182,21 @@ type lfsPointers struct {
 	smallObjects []blobstore.ID
 }
 
-func (h *history) listLFSPointers(roots []oid.ID) (lfsPointers, error) {
+// listLFSPointers also refuses attempt if it has other content where a pointer belongs. roots are its newObjects.ids.
+func (h *history) listLFSPointers(attempt *pushAttempt, roots []oid.ID) (lfsPointers, error) {
 	pointers := lfsPointers{unrecordedPaths: map[blobstore.Object]string{}, recordedPaths: map[blobstore.ID]string{}}
-	err := h.git.ListIntroduced(h.ctx, roots, func(file gitstore.File) error {
+	check := h.newPointerCheck(attempt, roots)
+	err := h.git.ListIntroducedPaths(h.ctx, roots, func(file gitstore.File) (bool, error) {
+		if check.addOtherPath(file) {
+			return true, nil
+		}
 		class, err := h.git.ClassifyBlob(file.ID)
-		if err != nil || class.Kind != gitstore.BlobLFSPointer || class.Pointer.Size == 0 {
-			return err
+		if err != nil {
+			return false, err
+		}
+		needsNextPath := !class.IsLFSOutput && check.addBlob(file)
+		if class.Kind != gitstore.BlobLFSPointer || class.Pointer.Size == 0 {
+			return needsNextPath, nil
 		}
 		id, err := blobstore.ParseID(class.Pointer.OID)
 		needed := blobstore.Object{ID: id, Size: class.Pointer.Size}
@@ -201,9 +210,12 @@ func (h *history) listLFSPointers(roots []oid.ID) (lfsPointers, error) {
 				pointers.recordedPaths[id] = file.Path
 			}
 		}
-		return err
+		return needsNextPath, err
 	})
-	return pointers, err
+	if err != nil {
+		return pointers, err
+	}
+	return pointers, check.refuseFilteredFiles()
 }
 
 // confirm is the part of history.confirmLFSObjects that needs no view.

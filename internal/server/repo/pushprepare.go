@@ -71,7 +71,7 @@ func (s *Service) preparePush(
 		}
 		isFirstPush = current.keys.Scope(chain.DefaultScope).GetVersion(view) == 0
 		return budget.Compute(ctx, func() error {
-			prepared = objects.listPushedObjects(rules, tips, current.keys.GCEpoch().GetVersion(view))
+			prepared = objects.listPushedObjects(rules, attempt, current.keys.GCEpoch().GetVersion(view))
 			if prepared.err != nil || inspect == nil {
 				return prepared.err
 			}
@@ -97,11 +97,11 @@ func (s *Service) preparePush(
 }
 
 // listPushedObjects is the part of a preparation that reads the view.
-func (h *history) listPushedObjects(rules chain.Rules, tips []oid.ID, gcEpoch uint64) *preparedObjects {
+func (h *history) listPushedObjects(rules chain.Rules, attempt *pushAttempt, gcEpoch uint64) *preparedObjects {
 	prepared := &preparedObjects{gcEpoch: gcEpoch, redirectorTargets: map[string]string{}}
-	added, err := h.listNewObjects(rules, tips)
+	added, err := h.listNewObjects(rules, listNewTips(attempt.commands))
 	if err == nil {
-		prepared.pointers, err = h.listLFSPointers(added.ids)
+		prepared.pointers, err = h.listLFSPointers(attempt, added.ids)
 	}
 	prepared.err = err
 	return prepared

@@ -42,6 +42,8 @@ type introductionWalk struct {
 	known  ObjectSet
 	// omitsBlobs skips the blobs of trees.
 	omitsBlobs bool
+	// repeatsBlobs visits a blob at each of its new paths. A tree is still visited once, which bounds the walk.
+	repeatsBlobs bool
 	// precedingPack, if not nil, has objects that the receiver gets anyway, each with all that it reaches.
 	precedingPack *pack.File
 }
@@ -226,7 +228,9 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 	case entry.Mode == object.ModeTree:
 		err = w.walkTree(entry.ID, previous, append(path, '/'))
 	case !w.omitsBlobs && !slices.Contains(previous, entry.ID):
-		err = w.visitOnce(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})
+		if w.repeatsBlobs || w.claimObject(entry.ID, previous[0]) {
+			err = w.visit(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})
+		}
 	}
 	return err
 }
@@ -239,34 +243,49 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 //
 // Calls of visit are never concurrent, but may come from other goroutines.
 func (r *Reader) ListIntroduced(ctx context.Context, objects []oid.ID, visit func(File) error) error {
+	return r.ListIntroducedPaths(ctx, objects, func(file File) (bool, error) { return false, visit(file) })
+}
+
+// ListIntroducedPaths is ListIntroduced, except that it visits a blob again at its next path if visit returns true for it.
+// A subtree that objects introduce at several paths is listed at only one of them.
+func (r *Reader) ListIntroducedPaths(ctx context.Context, objects []oid.ID, visit func(File) (needsNextPath bool, _ error)) error {
 	commits, others, err := r.sortNewObjects(ctx, objects)
 	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
-	visitedBlobs := make(idSet)
+	finishedBlobs := make(idSet)
 	visitBlob := func(introduced introducedObject) error {
 		if introduced.objectType != object.TypeBlob {
 			return nil
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if !visitedBlobs.add(introduced.id) {
+		if finishedBlobs.has(introduced.id) {
 			return nil
 		}
-		return visit(File{Path: string(introduced.path), Entry: Entry{Mode: introduced.mode, ID: introduced.id}})
+		needsNextPath, err := visit(File{Path: string(introduced.path), Entry: Entry{Mode: introduced.mode, ID: introduced.id}})
+		if !needsNextPath {
+			finishedBlobs.add(introduced.id)
+		}
+		return err
+	}
+	walkObjects := func(ctx context.Context, commits, others []oid.ID) error {
+		walk := r.newIntroductionWalk(ctx, visitBlob)
+		walk.repeatsBlobs = true
+		return walk.walkObjects(commits, others)
 	}
 	if len(commits) <= commitsPerWalk {
-		return r.newIntroductionWalk(ctx, visitBlob).walkObjects(commits, others)
+		return walkObjects(ctx, commits, others)
 	}
 	// Each run of commits is parents first by itself, so the walks are independent.
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(getBulkWorkerCount())
 	for run := range slices.Chunk(commits, commitsPerWalk) {
-		group.Go(panics.Wrap(func() error { return r.newIntroductionWalk(groupCtx, visitBlob).walkObjects(run, nil) }))
+		group.Go(panics.Wrap(func() error { return walkObjects(groupCtx, run, nil) }))
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return r.newIntroductionWalk(ctx, visitBlob).walkObjects(nil, others)
+	return walkObjects(ctx, nil, others)
 }

@@ -257,6 +257,8 @@ const (
 type BlobClass struct {
 	Kind    BlobKind
 	Pointer lfspointer.Pointer
+	// IsLFSOutput reports content that the clean filter of Git LFS writes: a canonical pointer, or nothing.
+	IsLFSOutput bool
 }
 
 // ClassifyBlob classifies a blob by its first few kilobytes.
@@ -267,11 +269,11 @@ func (r *Reader) ClassifyBlob(id oid.ID) (BlobClass, error) {
 	}
 	switch pointer, isPointer := lfspointer.Parse(prefix); {
 	case isPointer:
-		return BlobClass{Kind: BlobLFSPointer, Pointer: pointer}, nil
+		return BlobClass{Kind: BlobLFSPointer, Pointer: pointer, IsLFSOutput: bytes.Equal(prefix, lfspointer.Canonicalize(prefix))}, nil
 	case bytes.IndexByte(prefix[:min(len(prefix), binaryProbeLength)], 0) >= 0:
 		return BlobClass{Kind: BlobBinary}, nil
 	case lfspointer.HasConflictMarkers(prefix):
 		return BlobClass{Kind: BlobLFSConflict}, nil
 	}
-	return BlobClass{Kind: BlobText}, nil
+	return BlobClass{Kind: BlobText, IsLFSOutput: len(prefix) == 0}, nil
 }

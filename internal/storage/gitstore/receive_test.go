@@ -360,8 +360,9 @@ func TestClassifyBlob(t *testing.T) {
 	pointer := lfspointer.Pointer{OID: strings.Repeat("ab", 32), Size: 12}
 	text := string(pointer.Encode())
 	cases := map[string]BlobClass{
-		"":                                 {Kind: BlobText},
-		text:                               {Kind: BlobLFSPointer, Pointer: pointer},
+		"":                                 {Kind: BlobText, IsLFSOutput: true},
+		text:                               {Kind: BlobLFSPointer, Pointer: pointer, IsLFSOutput: true},
+		text + "\n":                        {Kind: BlobLFSPointer, Pointer: pointer},
 		text + strings.Repeat("\n", 9000):  {Kind: BlobText},
 		strings.Repeat("x", 7999) + "\x00": {Kind: BlobBinary},
 		strings.Repeat("x", 8000) + "\x00": {Kind: BlobText},

@@ -13,7 +13,6 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -251,7 +250,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	}
 	plan, err := s.planMerge(ctx, merge, job.mergeContext)
 	if err == nil {
-		err = s.decideSymlinkConflicts(ctx, merge, job.mergeContext, &plan)
+		err = s.decideWholeFileConflicts(ctx, merge, job.mergeContext, &plan)
 	}
 	if err == nil {
 		job.relocations, err = s.addRelocationConflicts(ctx, merge, &plan)
@@ -280,9 +279,9 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	return err
 }
 
-// decideSymlinkConflicts applies the choices of shared to the text conflicts between a symbolic link and another
-// version, or marks them as undecided. The working tree cannot show both sides, and an editor would follow the link.
-func (s *Session) decideSymlinkConflicts(ctx context.Context, merge workcopy.Merge, shared mergeContext, plan *mergePlan) (err error) {
+// decideWholeFileConflicts applies the choices of shared to the text conflicts in which a side is a symbolic link, an
+// LFS pointer or binary, or marks them as undecided. The working tree cannot show both sides of those with conflict markers.
+func (s *Session) decideWholeFileConflicts(ctx context.Context, merge workcopy.Merge, shared mergeContext, plan *mergePlan) (err error) {
 	var textConflicts []string
 	var chosenFiles []workcopy.File
 	for _, path := range plan.textConflicts {
@@ -290,9 +289,8 @@ func (s *Session) decideSymlinkConflicts(ctx context.Context, merge workcopy.Mer
 		if err != nil {
 			return err
 		}
-		hasSymlink := sides[0].Mode == object.ModeSymlink || sides[1].Mode == object.ModeSymlink
 		switch {
-		case !hasSymlink || slices.ContainsFunc(sides, workcopy.File.IsAbsent):
+		case slices.ContainsFunc(sides, workcopy.File.IsAbsent) || !slices.ContainsFunc(sides, s.workingCopy.IsOpaque):
 			textConflicts = append(textConflicts, path)
 		case shared.keepsOurs.Match(path):
 			chosenFiles, plan.correctedPaths = append(chosenFiles, sides[0]), append(plan.correctedPaths, path)

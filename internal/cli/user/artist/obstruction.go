@@ -30,6 +30,9 @@ func explainObstruction(err error) error {
 		return refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+summarizePaths(blocked.Paths)+".",
 			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
 	}
+	if unfiltered, ok := errors.AsType[*workcopy.UnfilteredError](err); ok {
+		return refuseUnfilteredFiles(unfiltered, "")
+	}
 	if conflict, ok := errors.AsType[*workcopy.ConflictError](err); ok {
 		if paths := conflict.StalePaths; len(paths) > 0 {
 			return refuse(CodeMergeConflict, "Your unpushed change to "+summarizePaths(paths)+" cannot land.",

@@ -35,6 +35,9 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 		return err
 	}
 	result, err := s.getCache().ReplacePlaceholders(ctx, files)
+	if unfiltered, isUnfiltered := errors.AsType[*workcopy.UnfilteredError](err); isUnfiltered {
+		return refuseUnfilteredFiles(unfiltered, " Your locks are held; do not edit it yet.")
+	}
 	if err == nil && result.PlaceholderCount > 0 {
 		err = errors.New("the server lacks its LFS object")
 	}
@@ -42,6 +45,23 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 		return fmt.Errorf("a file is locked, but is still a placeholder: %w\nBefore you edit it, run:  git causal download", err)
 	}
 	return nil
+}
+
+// refuseUnfilteredFiles explains why placeholders remain. consequence is empty or starts with a space.
+func refuseUnfilteredFiles(cause *workcopy.UnfilteredError, consequence string) error {
+	paths := cause.PathsWithoutAttribute
+	if len(paths) == 0 {
+		return refuse(CodeLocalEdits,
+			"A placeholder remains at "+summarizePaths(cause.Paths)+", because this clone's filter.lfs settings skip it."+consequence,
+			"Reset them, and try again:  git lfs install --local --skip-repo --force && git causal download")
+	}
+	lines := []string{"A placeholder remains at " + summarizePaths(paths) + ", because the attribute filter=lfs does not apply to it in this clone." +
+		consequence, "A pattern matches another letter case only where core.ignorecase is set, as on Windows and macOS."}
+	for _, path := range paths {
+		lines = append(lines, formatAttributesAdvice(getOwnAttributesPath(path), workcopy.FormatAttributesPattern(path)+" "+workcopy.LFSAttributes))
+	}
+	return refuse(CodeLocalEdits, append(lines, "Then try again:  git add -- "+
+		explain.QuotePathspecs(listDistinct(mapSlice(paths, getOwnAttributesPath))...)+" && git causal download")...)
 }
 
 // refuseUnseenEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.

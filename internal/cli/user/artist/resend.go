@@ -181,7 +181,7 @@ func (r *resender) repeatPush(ctx context.Context, update lockview.RefUpdate, ol
 	case api.CodeRefMoved:
 		delete(r.serverTips, branch)
 	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
-		api.CodeKeyClash, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
+		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
 		r.obstacles[branch] = "the server refuses it now"
 	default:
 		if err != nil {

@@ -82,6 +82,9 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
 		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
 	}
+	for _, key := range remote.ListTransferAgentKeys(workingCopy.Config) {
+		s.localGit = s.localGit.WithSetting(key, "")
+	}
 	// These commands undo or resume a failed checkout themselves.
 	s.localGit = s.localGit.WithSetting(workcopy.PlaceholderKey, "false")
 	workingCopy.Progress = reporter.GetTerminal()

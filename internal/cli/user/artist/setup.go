@@ -96,6 +96,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 			return SetupResult{}, err
 		}
 	}
+	if len(origin.ListTransferAgentOverrides()) > 0 {
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone turns " + remote.TransferAgentKey + " off for this server, which must store every LFS object."})
+	}
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}
@@ -210,6 +213,9 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	}
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}
+	}
+	for _, key := range origin.ListTransferAgentOverrides() {
+		values[key] = []string{""}
 	}
 	if err := origin.WidenRefspecs(ctx, workingCopy.Remote); err != nil {
 		return err

@@ -23,7 +23,7 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 			return refuse(CodeUsage, "Paths choose what to commit, which needs a message.",
 				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
 		}
-		return nil
+		return s.refuseCorruptions(ctx, options, nil)
 	}
 	if err := s.undoSoftResetOfCarry(ctx); err != nil {
 		return err
@@ -64,6 +64,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	}
 	selectedPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isSelected(path) })
 	if err := s.refuseUnseenEdits(ctx, options, selectedPaths, oid.Zero); err != nil {
+		return err
+	}
+	if err := s.refuseCorruptions(ctx, options, selectedPaths); err != nil {
 		return err
 	}
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {

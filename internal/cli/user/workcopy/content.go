@@ -17,10 +17,11 @@ import (
 // bytes. It streams the content, and starts a process only to download it. consume must not call methods of c.
 func (c *Copy) ReadContent(ctx context.Context, blob oid.ID, maxSize int64, consume func(io.Reader) error) error {
 	var pointer lfspointer.Pointer
+	var text []byte
 	isPointer := false
-	err := c.objects.stream(c.Git, blob, object.TypeBlob, func(content io.Reader, size int64) error {
+	err := c.objects.stream(c.Git, blob, object.TypeBlob, func(content io.Reader, size int64) (err error) {
 		if size <= lfspointer.MaxSize {
-			text, err := io.ReadAll(content)
+			text, err = io.ReadAll(content)
 			if pointer, isPointer = lfspointer.Parse(text); err != nil || isPointer {
 				return err
 			}
@@ -34,6 +35,9 @@ func (c *Copy) ReadContent(ctx context.Context, blob oid.ID, maxSize int64, cons
 	if err != nil || !isPointer || pointer.Size > maxSize || pointer.Size == 0 {
 		return err
 	}
+	if lfspointer.HasExtensions(text) {
+		return c.readSmudgedContent(ctx, text, maxSize, consume)
+	}
 	if err := c.downloadLFSObject(ctx, pointer); err != nil {
 		return err
 	}
@@ -43,6 +47,24 @@ func (c *Copy) ReadContent(ctx context.Context, blob oid.ID, maxSize int64, cons
 	}
 	defer file.Close()
 	return consume(file)
+}
+
+// readSmudgedContent is ReadContent for a pointer file with extensions, whose object only their programs can decode.
+func (c *Copy) readSmudgedContent(ctx context.Context, pointerFile []byte, maxSize int64, consume func(io.Reader) error) error {
+	output, err := os.CreateTemp(c.gitDirectory, "causal-blob-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(output.Name())
+	defer output.Close()
+	if err := withSmudge(c.Git).WithStreams(bytes.NewReader(pointerFile), output).Run(ctx, "lfs", "smudge"); err != nil {
+		return err
+	}
+	info, err := output.Stat()
+	if err != nil || info.Size() > maxSize {
+		return err
+	}
+	return consume(io.NewSectionReader(output, 0, info.Size()))
 }
 
 // ReadSmallFile returns the content that a checkout of file would write, or nil if that has more than maxSize bytes.

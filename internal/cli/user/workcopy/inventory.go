@@ -48,26 +48,24 @@ func (c *Copy) ReadInventory(ctx context.Context, paths []string, isStored bool)
 	if err != nil {
 		return inventory, err
 	}
-	return inventory, c.matchUnfilteredFiles(ctx, inventory.Files)
+	if err := c.matchUneditedFiles(ctx, inventory.Files); err != nil || !isStored {
+		return inventory, err
+	}
+	return inventory, c.storeUnconvertedFiles(ctx, inventory.Files)
 }
 
-// matchUnfilteredFiles gives a working file the id of its staged version if it has exactly that blob's bytes. A filter or
-// a conversion of line ends that was turned on after the commit would make it look edited.
-func (c *Copy) matchUnfilteredFiles(ctx context.Context, files []LocalVersions) error {
-	var differing []*LocalVersions
-	var paths []string
-	for index, file := range files {
+// matchUneditedFiles gives a working file the id of its staged version if it has that content, although staging would store another blob.
+func (c *Copy) matchUneditedFiles(ctx context.Context, files []LocalVersions) error {
+	var staged []File
+	for _, file := range files {
 		if file.Working.Mode.IsRegular() && file.Staged.Mode.IsRegular() && file.Working.ID != file.Staged.ID {
-			differing, paths = append(differing, &files[index]), append(paths, file.Working.Path)
+			staged = append(staged, File{Path: file.Working.Path, ID: file.Staged.ID})
 		}
 	}
-	if len(paths) == 0 {
-		return nil
-	}
-	ids, err := c.HashFiles(ctx, paths, "--no-filters")
-	for index, id := range ids {
-		if id == differing[index].Staged.ID {
-			differing[index].Working.ID = id
+	isUnedited, err := c.findUneditedFiles(ctx, staged)
+	for index, file := range files {
+		if isUnedited[file.Working.Path] {
+			files[index].Working.ID = file.Staged.ID
 		}
 	}
 	return err

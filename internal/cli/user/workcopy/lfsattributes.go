@@ -29,9 +29,8 @@ func (c *Copy) TrackWithLFS(ctx context.Context, commit oid.ID, pathsBySource ma
 			return nil, err
 		}
 		for _, filePath := range untracked {
-			directory, name := path.Split(filePath)
-			pattern := strings.TrimSuffix(quoteLine("/"+patternEscaper.Replace(name)), "\n")
-			line := pattern + " filter=lfs diff=lfs merge=lfs -text\n"
+			directory, _ := path.Split(filePath)
+			line := FormatAttributesPattern(filePath) + " " + LFSAttributes + "\n"
 			linesByDirectory[directory] = append(linesByDirectory[directory], line)
 		}
 	}
@@ -46,6 +45,14 @@ func (c *Copy) TrackWithLFS(ctx context.Context, commit oid.ID, pathsBySource ma
 		files = append(files, file)
 	}
 	return files, nil
+}
+
+// LFSAttributes are those that "git lfs track" assigns.
+const LFSAttributes = "filter=lfs diff=lfs merge=lfs -text"
+
+// FormatAttributesPattern returns the pattern that matches only filePath, in an attributes file of its directory.
+func FormatAttributesPattern(filePath string) string {
+	return strings.TrimSuffix(quoteLine("/"+patternEscaper.Replace(path.Base(filePath))), "\n")
 }
 
 var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)

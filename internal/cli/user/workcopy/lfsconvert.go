@@ -32,16 +32,16 @@ func (c *Copy) MatchLFSAttributes(ctx context.Context, files []File) ([]File, er
 	if err != nil {
 		return nil, err
 	}
-	objectSizes := map[oid.ID]int64{}
+	pointersByID := map[oid.ID]PointerFile{}
 	for _, file := range pointerFiles {
-		objectSizes[file.ID] = file.Pointer.Size
+		pointersByID[file.ID] = file
 	}
 	hasFilter, converted := MatchFiles(filteredPaths), slices.Clone(files)
 	for index, file := range files {
-		switch size, isPointer := objectSizes[file.ID]; {
+		switch pointerFile, isPointer := pointersByID[file.ID]; {
 		case !file.Mode.IsRegular() || file.ID == committed[index].ID || isPointer == hasFilter(file.Path):
 		case isPointer:
-			converted[index].ID, err = c.storeLFSContent(ctx, file, size)
+			converted[index].ID, err = c.storeLFSContent(ctx, pointerFile)
 		default:
 			converted[index].ID, _, err = c.storeOutput(ctx, "--path="+file.Path, c.Git, "cat-file", "blob", file.ID.String())
 		}
@@ -71,14 +71,14 @@ func (c *Copy) readEffectiveAttributes(ctx context.Context, paths []string) ([]F
 }
 
 // storeLFSContent stores the object that file points to as a blob.
-func (c *Copy) storeLFSContent(ctx context.Context, file File, expectedSize int64) (oid.ID, error) {
+func (c *Copy) storeLFSContent(ctx context.Context, file PointerFile) (oid.ID, error) {
 	pointer, err := c.objects.read(c.Git, file.ID, object.TypeBlob)
 	if err != nil {
 		return oid.Zero, err
 	}
 	id, size, err := c.storeOutput(ctx, "--no-filters", withSmudge(c.Git).WithInput(string(pointer)), "lfs", "smudge", "--", file.Path)
-	if err == nil && size != expectedSize {
-		err = fmt.Errorf("git-lfs wrote %d bytes of %q; expected %d", size, file.Path, expectedSize)
+	if err == nil && !file.acceptsSize(size) {
+		err = fmt.Errorf("git-lfs wrote %d bytes of %q; expected %d", size, file.Path, file.Pointer.Size)
 	}
 	return id, err
 }

@@ -89,7 +89,14 @@ func (s LFSStore) RemoveObject(pointer lfspointer.Pointer) error {
 type PointerFile struct {
 	File
 	Pointer lfspointer.Pointer
+	// blobSize is the size of the pointer file itself.
+	blobSize int64
+	// hasExtensions reports that Pointer.Size is not the size of the working file. See lfspointer.HasExtensions.
+	hasExtensions bool
 }
+
+// acceptsSize reports whether a checkout of the file's content can have size bytes.
+func (f PointerFile) acceptsSize(size int64) bool { return f.hasExtensions || size == f.Pointer.Size }
 
 // SelectPointerFiles returns those of files whose blobs are in the clone and are pointers, in the same order.
 func (c *Copy) SelectPointerFiles(ctx context.Context, files []File) ([]PointerFile, error) {
@@ -107,7 +114,7 @@ func (c *Copy) SelectPointerFiles(ctx context.Context, files []File) ([]PointerF
 			return nil, err
 		}
 		if pointer, isPointer := lfspointer.Parse(content); isPointer && pointer.Size > 0 {
-			selected = append(selected, PointerFile{file, pointer})
+			selected = append(selected, PointerFile{file, pointer, int64(len(content)), lfspointer.HasExtensions(content)})
 		}
 	}
 	return selected, nil

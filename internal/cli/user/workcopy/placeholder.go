@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
@@ -69,6 +70,7 @@ func isPlaceholderIn(tree worktree.Worktree, file File) bool {
 }
 
 // ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
+// It returns an *UnfilteredError if that leaves one of them a placeholder.
 func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]string, error) {
 	var replaced []File
 	snapshot := fileSnapshot{}
@@ -95,7 +97,7 @@ func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]
 			unstaged = append(unstaged, file)
 		}
 	}
-	return paths, c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) (_ []File, err error) {
+	err = c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) (_ []File, err error) {
 		if git = withSmudge(git); len(stagedPaths) > 0 {
 			err = git.WithInput(gitcli.JoinFields(stagedPaths)).Run(ctx, "checkout-index", "--index", "-z", "--stdin")
 		}
@@ -104,6 +106,32 @@ func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]
 		}
 		return replaced, err
 	}})
+	if err != nil {
+		return nil, err
+	}
+	return paths, c.verifyReplaced(ctx, replaced)
+}
+
+// UnfilteredError reports placeholders that remain although the clone has their objects, because Git LFS does not write those files.
+type UnfilteredError struct {
+	Paths []string
+	// PathsWithoutAttribute are those of Paths that lack filter=lfs in this clone. For the others, the filter's settings are the cause.
+	PathsWithoutAttribute []string
+}
+
+// Error lists the paths.
+func (e *UnfilteredError) Error() string {
+	return "Git LFS did not replace the placeholders " + strings.Join(e.Paths, ", ")
+}
+
+// verifyReplaced returns an *UnfilteredError if one of files is still a placeholder.
+func (c *Copy) verifyReplaced(ctx context.Context, files []File) error {
+	paths := listFilePaths(slices.DeleteFunc(files, func(file File) bool { return !c.isPlaceholder(file) }))
+	isInLFS, err := c.findLFSPaths(ctx, paths)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return &UnfilteredError{paths, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return isInLFS[path] })}
 }
 
 // writeContent creates destination with the content that a checkout of blob would write.

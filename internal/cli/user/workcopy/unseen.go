@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2/maybe"
 
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -216,8 +217,15 @@ func (c *Copy) addConflictingVersions(ctx context.Context, versions unseenVersio
 	return err
 }
 
-func isPointerSized(file worktree.IndexedFile) bool {
-	return file.GetSize() >= minPointerSize && file.GetSize() <= maxPointerSize
+// matchPointerSizes returns a test for the index entries whose recorded size is that of a pointer, in a clone with these LFS extensions.
+func (c *Copy) matchPointerSizes() func(worktree.IndexedFile) bool {
+	maxSize := int64(maxPointerSize)
+	if c.Config.HasSection("lfs.extension") {
+		maxSize = lfspointer.MaxSize
+	}
+	return func(file worktree.IndexedFile) bool {
+		return file.GetSize() >= minPointerSize && file.GetSize() <= maxSize
+	}
 }
 
 // followUnseenVersions notes which of versions Git has checked out since, and which have their edit on disk again.
@@ -300,6 +308,7 @@ func (c *Copy) followUndoneMoves(versions unseenVersions) error {
 	if len(keysByID) == 0 {
 		return nil
 	}
+	isPointerSized := c.matchPointerSizes()
 	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
 		return len(keysByID[file.ID]) > 0 && file.GetSize() > 0 && !isPointerSized(file)
 	})
@@ -313,7 +322,7 @@ func (c *Copy) followUndoneMoves(versions unseenVersions) error {
 
 // addOverwrittenPlaceholders adds the changed files for which Git last recorded the size of their pointer.
 func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVersions) error {
-	tree := c.GetWorktree()
+	tree, isPointerSized := c.GetWorktree(), c.matchPointerSizes()
 	indexed, err := tree.ListIndexedFiles(isPointerSized)
 	if err != nil {
 		return err
@@ -337,10 +346,15 @@ func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVe
 	}
 	var placeholders []File
 	for _, file := range pointerFiles {
-		if sizes[file.Path] != int64(uint32(file.Pointer.Size)) {
+		if size := sizes[file.Path]; size != int64(uint32(file.Pointer.Size)) && (!file.hasExtensions || size == file.blobSize) {
 			placeholders = append(placeholders, file.File)
 		}
 	}
+	isUnedited, err := c.findUneditedFiles(ctx, placeholders)
+	if err != nil {
+		return err
+	}
+	placeholders = slices.DeleteFunc(placeholders, func(file File) bool { return isUnedited[file.Path] })
 	working, err := c.ReadWorkingFiles(ctx, listFilePaths(placeholders), false)
 	for index, file := range working {
 		// An absent placeholder has a zero EditID. It may have been moved without Git, and saved over at its new path.

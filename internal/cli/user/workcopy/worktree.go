@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,32 +30,21 @@ type Change struct {
 	// isUnstaged reports a file that differs from the index.
 	isUnstaged bool
 	isUnmerged bool
+	// staged is the index's version if only the content of a regular file differs from it, and nothing is staged.
+	staged File
 }
 
-// ListChanges returns the uncommitted changes, including untracked files.
+// ListChanges returns the uncommitted changes, including untracked files. It omits the files that only Git takes for modified.
 func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
 	var flaggedPaths []string
 	var scan errgroup.Group
 	scan.Go(func() (err error) { flaggedPaths, err = c.listFlaggedEdits(ctx); return err })
 	changes, err := readStatus(ctx, c.Git, "all")
-	err = cmp.Or(scan.Wait(), err)
+	if err = cmp.Or(scan.Wait(), err); err == nil {
+		changes, err = c.removeUneditedFiles(ctx, changes)
+	}
 	for _, path := range flaggedPaths {
 		changes = append(changes, Change{Path: path, IsFlagged: true, isUnstaged: true})
-	}
-	return changes, err
-}
-
-// readStatus takes the value of the option --untracked-files.
-func readStatus(ctx context.Context, git gitcli.Runner, untrackedMode string) ([]Change, error) {
-	output, err := git.Read(ctx, "status", "--porcelain=v1", "-z", "--no-renames", "--untracked-files="+untrackedMode, "--ignore-submodules=all")
-	var changes []Change
-	for _, record := range gitcli.SplitFields(output) {
-		// A record is "XY path": X is the state of the index and Y that of the file.
-		state := record[:2]
-		changes = append(changes, Change{
-			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D",
-			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
-		})
 	}
 	return changes, err
 }

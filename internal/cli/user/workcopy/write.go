@@ -119,7 +119,7 @@ func (c *Copy) verifyCheckedOut(ctx context.Context, source worktree.Worktree, f
 	}
 	pointerFiles, err := c.SelectPointerFiles(ctx, written)
 	for _, file := range pointerFiles {
-		if size := sizes[file.Path]; size != file.Pointer.Size && !isPlaceholderIn(source, file.File) {
+		if size := sizes[file.Path]; !file.acceptsSize(size) && !isPlaceholderIn(source, file.File) {
 			return fmt.Errorf("git wrote %d bytes of %q; expected %d", size, file.Path, file.Pointer.Size)
 		}
 	}

@@ -1,0 +1,79 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/conversion"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitattr"
+)
+
+// plainExtensionPattern matches a file name extension that needs no escaping in an attributes file.
+var plainExtensionPattern = regexp.MustCompile(`^\.\w+$`)
+
+// refuseCorruptions refuses a submit of binary files that Git converts as text, among changedPaths and the user's unpushed commits.
+// Staging leaves the working file intact, so it also shows what a commit has lost.
+func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, changedPaths []string) error {
+	paths := slices.Clone(changedPaths)
+	if head := s.workingCopy.Head; head != s.workingCopy.SharedBase && !head.IsZero() {
+		differences, err := s.workingCopy.ListOwnDifferences(ctx, head)
+		if err != nil {
+			return err
+		}
+		for _, difference := range differences {
+			paths = append(paths, difference.New.Path)
+		}
+	}
+	corruptions, err := s.workingCopy.FindCorruptions(ctx, slices.Compact(slices.Sorted(slices.Values(paths))))
+	if len(corruptions) == 0 {
+		return err
+	}
+	return explainCorruptions(corruptions, options, s.workingCopy.GetRelativePath)
+}
+
+func explainCorruptions(corruptions map[string]conversion.Corruption, options SubmitOptions, getRelativePath func(string) string) error {
+	paths := slices.Sorted(maps.Keys(corruptions))
+	var causes, advice, attributesPaths []string
+	for _, filePath := range paths {
+		corruption := corruptions[filePath]
+		attributesPath, pattern := getOwnAttributesPath(filePath), workcopy.FormatAttributesPattern(filePath)
+		if extension := path.Ext(filePath); corruption.Override == conversion.AutomaticText && plainExtensionPattern.MatchString(extension) {
+			pattern = "*" + extension
+		}
+		causes, attributesPaths = append(causes, corruption.Attributes), append(attributesPaths, attributesPath)
+		advice = append(advice, formatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
+	}
+	causes, advice, attributesPaths = listDistinct(causes), listDistinct(advice), listDistinct(attributesPaths)
+	if options.Message == "" || len(options.Paths) > 0 {
+		options.Paths = listDistinct(slices.Concat(options.Paths, mapSlice(slices.Concat(attributesPaths, paths), getRelativePath)))
+	}
+	options.Message = cmp.Or(options.Message, "Stop converting binary files")
+	// Git does not read a staged or committed file again after a change of its attributes. --renormalize takes only tracked files.
+	pathspecs := explain.QuotePathspecs(paths...)
+	return refuse(CodeLocalEdits, slices.Concat(
+		[]string{"Git would corrupt the binary content of " + summarizePaths(paths) + ", because of the attribute " +
+			strings.Join(causes, " or ") + ". Nothing was committed or pushed."},
+		advice,
+		[]string{"Then submit again:  git add --sparse -- " + pathspecs + " && git add --sparse --renormalize -- " + pathspecs + " && " + options.formatCommitCommand()},
+	)...)
+}
+
+// getOwnAttributesPath returns the attributes file in the directory of filePath. Its last line outranks all other committed rules.
+func getOwnAttributesPath(filePath string) string {
+	return path.Join(path.Dir(filePath), gitattr.FileName)
+}
+
+func formatAttributesAdvice(attributesPath, line string) string {
+	return "Add this line at the end of " + explain.FormatName(attributesPath) + ":  " + explain.FormatName(line)
+}
+
+func listDistinct(values []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}
