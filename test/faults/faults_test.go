@@ -53,7 +53,7 @@ var (
 // injectAll injects each required fault once in a seeded order, and then faults of any kind until -duration has passed.
 func injectAll(required []func(*injector)) func(*injector) {
 	return func(in *injector) {
-		start, all := time.Now(), slices.Concat(crashesAndPartitions, lostDisksAndMembers, degradations)
+		start, all := time.Now(), append(slices.Concat(crashesAndPartitions, lostDisksAndMembers, degradations), (*injector).floodReplica)
 		inject := func(fault func(*injector)) {
 			in.sleep(300*time.Millisecond, time.Second)
 			fault(in)
