@@ -46,7 +46,8 @@ func TestRebootDuringARejoinDoesNotStopTheCluster(t *testing.T) {
 			s.runFor(3 * time.Second)
 			s.getLink(last.name, a.name).isCut = true
 			a.startProcess()
-			s.requireWithin(25*time.Second, "a rejoins", func() bool { return s.counts["rejoin"] > 0 })
+			// The leader waits 15 s before it retires the id of a, which leaves 8.5 s for the rejoin.
+			s.requireWithin(23500*time.Millisecond, "a rejoins", func() bool { return s.counts["rejoin"] > 0 })
 			for _, r := range []*replica{a, b, last} {
 				r.shutDownMachine()
 			}
