@@ -12,6 +12,12 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
+func (d *deployment) startLoadBalancer() {
+	pemPath := d.files.GetPath("tls.pem")
+	d.installFile("haproxy.cfg", ":443", d.address, "/etc/haproxy/office.pem", pemPath, "/etc/ssl/certs/ca-certificates.crt", pemPath)
+	d.startProgram("haproxy", "-f", "haproxy.cfg")
+}
+
 // getServingReplica returns the name of the replica that answers through the load balancer, or "".
 func (d *deployment) getServingReplica() string {
 	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, "https://"+d.address+"/api/v1/status", nil)
@@ -31,9 +37,9 @@ func (d *deployment) waitForServingReplica(expected string) {
 	testcluster.WaitUntil(d.t, "the load balancer uses replica "+expected, func() bool { return d.getServingReplica() == expected })
 }
 
-// requireServingReplica outlasts the three checks of a second after which a replica counts as up.
+// requireServingReplica outlasts the checks after which a replica counts as up or down.
 func (d *deployment) requireServingReplica(expected string) {
-	for start := time.Now(); time.Since(start) < 6*time.Second; time.Sleep(200 * time.Millisecond) {
+	for start := time.Now(); time.Since(start) < 7*time.Second; time.Sleep(200 * time.Millisecond) {
 		require.Equal(d.t, expected, d.getServingReplica())
 	}
 }
@@ -41,9 +47,7 @@ func (d *deployment) requireServingReplica(expected string) {
 func TestLoadBalancerSwitchesOnlyToAReplicaWithAMajority(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
-	pemPath := d.files.GetPath("tls.pem")
-	d.installFile("haproxy.cfg", ":443", d.address, "/etc/haproxy/office.pem", pemPath, "/etc/ssl/certs/ca-certificates.crt", pemPath)
-	d.startProgram("haproxy", "-f", "haproxy.cfg")
+	d.startLoadBalancer()
 	d.waitForServingReplica("a")
 
 	repository := d.NewRepository()
@@ -83,5 +87,31 @@ func TestLoadBalancerSwitchesOnlyToAReplicaWithAMajority(t *testing.T) {
 	d.GetReplica("b").Kill()
 	d.WaitForQuorumLoss("a")
 	alice.RunGit("fetch")
+	d.requireServingReplica("a")
+}
+
+// The office's replica reports a lost majority at once, while the checks of the unreachable ones take until their timeout.
+// A switch in between would leave the office with an unreachable replica for the whole partition.
+func TestLoadBalancerOfACutOffOfficeKeepsItsReplica(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.startLoadBalancer()
+	d.waitForServingReplica("a")
+	d.requireServingReplica("a") // All checks pass meanwhile.
+	d.GetReplica("b").Pause()
+	d.GetReplica("c").Pause()
+	d.WaitForQuorumLoss("a")
+	d.requireServingReplica("a")
+}
+
+// HAProxy counts every replica as up until its first check has failed.
+func TestLoadBalancerThatStartsInACutOffOfficeKeepsItsReplica(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.GetReplica("b").Pause()
+	d.GetReplica("c").Pause()
+	d.WaitForQuorumLoss("a")
+	d.startLoadBalancer()
+	d.waitForServingReplica("a")
 	d.requireServingReplica("a")
 }
