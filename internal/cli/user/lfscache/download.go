@@ -100,5 +100,8 @@ func (c Cache) ReplacePlaceholders(ctx context.Context, files []workcopy.File) (
 	}
 	result.ReplacedPaths, err = c.WorkingCopy.ReplacePlaceholders(ctx, placeholders)
 	result.PlaceholderCount = len(placeholders) - len(result.ReplacedPaths)
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, c.WorkingCopy.RecordReplacedMoves(placeholders, result.ReplacedPaths)
 }

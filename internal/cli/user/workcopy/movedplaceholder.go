@@ -1,0 +1,33 @@
+package workcopy
+
+import (
+	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/oid"
+)
+
+// RecordReplacedMoves marks the former version of each of placeholders as seen that was moved without Git to one of replacedPaths.
+// Its content is now on disk there, so a later edit is based on it.
+func (c *Copy) RecordReplacedMoves(placeholders []PointerFile, replacedPaths []string) error {
+	isReplacedPath, isReplaced := MatchFiles(replacedPaths), map[oid.ID]bool{}
+	for _, file := range placeholders {
+		isReplaced[file.ID] = isReplaced[file.ID] || isReplacedPath(file.Path)
+	}
+	if len(replacedPaths) == 0 {
+		return nil
+	}
+	sources, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
+		return isReplaced[file.ID] && isPointerSized(file) && !c.IsOnDisk(file.Path)
+	})
+	if err != nil || len(sources) == 0 {
+		return err
+	}
+	return c.updateUnseenVersions(func(versions unseenVersions) error {
+		for _, source := range sources {
+			// followUnseenVersions drops a record with a zero EditID while the index has its version. No file has a commit's id.
+			if versions[source.Version].EditID.IsZero() {
+				versions[source.Version] = unseenVersion{EditID: c.Head, IsSeen: true}
+			}
+		}
+		return nil
+	})
+}
