@@ -148,9 +148,12 @@ func TestFaultInAWriteLosesAndPublishesNothing(t *testing.T) {
 			readState := func() []string {
 				return []string{bob.readWorkingTree(""), bob.RunGit("ls-files", "--stage"), bob.GetRevision("HEAD")}
 			}
-			oldState := readState()
 
 			for _, fault := range faults {
+				if name == "submit" {
+					bob.CommitFile(fault.name+".txt", "new") // The previous submit has landed before its fault.
+				}
+				oldState := readState()
 				bob.runWithFault(fault.variable, arguments...)
 				require.Equal(t, oldState, readState(), fault.name)
 			}

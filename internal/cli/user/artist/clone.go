@@ -78,7 +78,7 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 			return SetupResult{}, err
 		}
 		source := workcopy.CloneSource{
-			Git: origin.ConfigureGit(git, "origin", replicaURL, options.Credentials), Post: newPostFunc(server, replicaURL),
+			Git: origin.ConfigureGit(workcopy.NewRunner(""), "origin", replicaURL, options.Credentials), Post: newPostFunc(server, replicaURL),
 			URL: gitURL, Branch: options.Branch, Progress: reporter.GetTerminal(),
 		}
 		if err := cloneHistory(ctx, source, destination, options.IsSingleBranch, reporter); err != nil {

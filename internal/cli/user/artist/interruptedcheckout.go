@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // maxCommandPaths is the number of paths up to which a printed command names each.
@@ -44,7 +45,7 @@ func getChangedPath(change workcopy.Change) string { return change.Path }
 func (s *Session) matchNamedFiles(selectors []workcopy.Selector) func(path string) bool {
 	return workcopy.NewMatcher(slices.DeleteFunc(slices.Clone(selectors), func(selector workcopy.Selector) bool {
 		_, err := s.workingCopy.GetWorktree().Lstat(selector.Path)
-		return selector.Kind == workcopy.KindGlob || (selector.Kind == workcopy.KindDirectory && err == nil)
+		return selector.Kind == workcopy.KindGlob || (selector.Kind == workcopy.KindDirectory && worktree.MayExist(err))
 	})).Match
 }
 

@@ -9,9 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2/maybe"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -42,7 +41,7 @@ func (s *Session) recordMergeLocks(locks []api.Lock, heldBefore map[string]api.L
 	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(s.getMergeLocksPath(), encoded, 0o666)
+	return atomicfile.WriteFile(s.getMergeLocksPath(), encoded, 0o666)
 }
 
 // readMergeLocks returns the locks that recordMergeLocks has stored for the merge in progress, and that are still held.

@@ -86,9 +86,7 @@ func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushReques
 	if result.Reason != "" {
 		return oid.Zero, parseRefusedPush(result)
 	}
-	if err := s.keepIfProvisional(ctx, request, result); err != nil {
-		return oid.Zero, err
-	}
+	reportRecordFailure(s.reporter, s.keepIfProvisional(ctx, request, result))
 	revision := request.Commit
 	// The command's own result names the released locks, and a scope that it asked for.
 	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix, api.VersionPrefix, api.AcknowledgedPrefix)
@@ -175,15 +173,23 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		if isEnabled, _ := s.workingCopy.IsSigningEnabled(ctx); isEnabled { // The push has landed, so an error only omits the notice.
 			s.notifyInfo(fmt.Sprintf("Your commits keep their signatures. The server's merge %.12s is not signed.", revision))
 		}
-		if _, err := s.fetchTip(ctx, branch.Name, revision.String()); err != nil {
-			return revision, explainFailedUpdate(revision, err)
-		}
-		return revision, nil
+		_, err := s.fetchTip(ctx, branch.Name, revision.String())
+		return revision, s.reportFailedUpdate(ctx, revision.String(), err)
 	}
-	return revision, s.workingCopy.RecordPush(ctx, branch.Name, revision)
+	return revision, s.reportFailedUpdate(ctx, revision.String(), s.workingCopy.RecordPush(ctx, branch.Name, revision))
 }
 
-// explainFailedUpdate wraps err, a failure that followed the accepted push of revision.
-func explainFailedUpdate(revision oid.ID, err error) error {
-	return fmt.Errorf("the push landed as %s, but the working copy was not updated; run the command again: %w", revision, err)
+// reportFailedUpdate handles err, a failure that followed the accepted push of revision. A local failure is only a
+// notice, because a failed exit status would tell a script that nothing was published. It returns an interrupt, and a
+// refusal, which has an exit status of its own.
+func (s *Session) reportFailedUpdate(ctx context.Context, revision string, err error) error {
+	const updateCure = "Once that is corrected, update it:  git causal merge"
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil || api.GetCode(err) != "":
+		return fmt.Errorf("the push landed as %s, but the working copy was not updated: %w\n%s", revision, err, updateCure)
+	}
+	s.notifyInfo("The push landed as "+revision+". The working copy was not updated: "+err.Error(), updateCure)
+	return nil
 }

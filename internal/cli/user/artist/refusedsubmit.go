@@ -3,6 +3,8 @@ package artist
 import (
 	"os"
 	"path/filepath"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 // getKeepLocksPath returns the file that names the branch of the last submit, if that had KeepLocks and failed.
@@ -13,7 +15,7 @@ func (s *Session) getKeepLocksPath() string {
 // recordSubmitOutcome stores what readRefusedSubmit returns. That only changes advice, so it ignores a failed write.
 func (s *Session) recordSubmitOutcome(options SubmitOptions, pushError error) {
 	if options.KeepLocks && pushError != nil {
-		_ = os.WriteFile(s.getKeepLocksPath(), []byte(s.workingCopy.Branch), 0o666)
+		_ = atomicfile.WriteFile(s.getKeepLocksPath(), []byte(s.workingCopy.Branch), 0o666)
 	} else {
 		_ = os.Remove(s.getKeepLocksPath())
 	}

@@ -80,7 +80,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	}
 	for _, accepted := range result.Push.Accepted {
 		if result.Push.IsProvisional() {
-			err = cmp.Or(err, keepProvisionalPush(ctx, git, accepted.Source, accepted.Ref))
+			reportRecordFailure(reporter, keepProvisionalPush(ctx, git, accepted.Source, accepted.Ref))
 		}
 	}
 	return err

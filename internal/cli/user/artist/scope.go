@@ -62,7 +62,8 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 		return scope, err
 	}
 	if isLocalBranch {
-		return scope, s.workingCopy.RecordPush(ctx, scope.Trunk, commit)
+		reportRecordFailure(s.reporter, s.workingCopy.RecordPush(ctx, scope.Trunk, commit))
+		return scope, nil
 	}
 	return scope, s.fetchCommits(ctx, []string{scope.Trunk}, nil)
 }

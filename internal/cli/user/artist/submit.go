@@ -104,7 +104,9 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		var background sync.WaitGroup
 		defer background.Wait()
 		if err := s.followSubmit(ctx, submitted, revision, &background); err != nil {
-			return result, err
+			if err := s.reportFailedUpdate(ctx, result.Revision, err); err != nil {
+				return result, err
+			}
 		}
 	case plan.hasUncommitted:
 		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.", commitCure)
@@ -438,7 +440,7 @@ func (s *Session) followSubmit(
 ) error {
 	target, withheld, err := s.carryWithheldFiles(ctx, submitted, revision)
 	if err != nil {
-		return explainFailedUpdate(revision, err)
+		return err
 	}
 	s.notifyInfo(describeWithheld(withheld)...)
 	if len(withheld) == 0 && s.hasPrivateBranch(submitted.local) {
@@ -464,8 +466,5 @@ func (s *Session) followSubmit(
 			summarizePaths(blocked.Paths) + ".")
 		return nil
 	}
-	if err != nil {
-		return explainFailedUpdate(revision, err)
-	}
-	return nil
+	return err
 }

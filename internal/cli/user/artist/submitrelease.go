@@ -178,18 +178,31 @@ func (s *Session) releasePlanned(ctx context.Context, plan releasePlan) error {
 
 // finishRelease releases the planned locks, and sorts locks into result.
 func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
+	reportFailure := func(err error) error {
+		if result.Revision == "" {
+			return err
+		}
+		return s.reportFailedUpdate(ctx, result.Revision, err)
+	}
+	var err error
 	if !plan.isInPush {
-		if err := s.keepEditedLocks(ctx, &plan, s.workingCopy.Head); err != nil {
+		err = s.keepEditedLocks(ctx, &plan, s.workingCopy.Head)
+	}
+	if err == nil {
+		err = s.releasePlanned(ctx, plan)
+	}
+	if !isOffline(err) {
+		if err := reportFailure(err); err != nil {
 			return err
 		}
 	}
-	switch err := s.releasePlanned(ctx, plan); {
-	case err != nil && !isOffline(err):
-		return err
-	case err != nil && !plan.isInPush:
+	switch {
+	case err == nil || plan.isInPush:
+		result.Released = append(result.Released, plan.locks...)
+	case isOffline(err):
 		result.Queued = append(result.Queued, plan.locks...)
 	default:
-		result.Released = append(result.Released, plan.locks...)
+		plan.locks = nil // The release is not confirmed, so the locks count as kept.
 	}
 	s.notifyInfo(plan.notices...)
 	isReleased := map[string]bool{}
@@ -197,7 +210,7 @@ func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan rele
 		isReleased[lock.ID] = true
 	}
 	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
-	return s.relockSavedFiles(ctx, plan, result)
+	return reportFailure(s.relockSavedFiles(ctx, plan, result))
 }
 
 // relockSavedFiles locks the files again that were saved during the request that released them. A refusal is only a notice.

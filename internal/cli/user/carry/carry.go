@@ -26,11 +26,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2/maybe"
-
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -161,7 +160,7 @@ func (s Store) writeRecord(files []File) (recordID string, err error) {
 	s.deleteExpiredRecords()
 	hash := sha256.Sum256(encoded)
 	recordID = hex.EncodeToString(hash[:recordIDSize])
-	return recordID, maybe.WriteFile(filepath.Join(s.getDirectory(), recordID), encoded, 0o666)
+	return recordID, atomicfile.WriteFile(filepath.Join(s.getDirectory(), recordID), encoded, 0o666)
 }
 
 // deleteExpiredRecords ignores errors, since the next call tries again.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 // Ledger is the user's side of the lock state.
@@ -150,6 +151,6 @@ func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 			return err
 		}
 		s.lastLedger.Store(&decodedLedger{encoded, ledger})
-		return replaceFile(s.getLedgerPath(), encoded)
+		return atomicfile.WriteFile(s.getLedgerPath(), encoded, 0o666)
 	})
 }

@@ -58,16 +58,3 @@ func (s *Store) RunSingleRefresh(refresh func() error) error {
 	}
 	return refresh()
 }
-
-// replaceFile writes path atomically. The caller holds its file lock.
-func replaceFile(path string, content []byte) error {
-	file, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
-}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -175,6 +176,6 @@ func (s *Store) UpdatePushRecord(modify func(*PushRecord)) error {
 		if err != nil {
 			return err
 		}
-		return replaceFile(s.getPushRecordPath(), encoded)
+		return atomicfile.WriteFile(s.getPushRecordPath(), encoded, 0o666)
 	})
 }

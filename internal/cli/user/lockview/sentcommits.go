@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -73,6 +74,6 @@ func (s *Store) updateSentCommits(branch string, modify func([]oid.ID) []oid.ID)
 		if err != nil {
 			return err
 		}
-		return replaceFile(s.getSentCommitsPath(), encoded)
+		return atomicfile.WriteFile(s.getSentCommitsPath(), encoded, 0o666)
 	})
 }

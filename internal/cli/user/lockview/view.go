@@ -16,6 +16,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 // A view file is a log of batches. A batch is a line with a JSON array of
@@ -178,7 +179,7 @@ func writeSnapshot(path string, records []api.Record, checkpoint Checkpoint) err
 	if err := errors.Join(recordsError, encoder.Encode(checkpoint)); err != nil {
 		return err
 	}
-	return replaceFile(path, content.Bytes())
+	return atomicfile.WriteFile(path, content.Bytes(), 0o666)
 }
 
 func writeRecords(writer io.Writer, records []api.Record) error {

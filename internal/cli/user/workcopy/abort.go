@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,7 +26,7 @@ const autostashRefName = "MERGE_AUTOSTASH"
 // GetAbortableOperation is GetOperationInProgress, and also reports an uncommitted squash.
 func (c *Copy) GetAbortableOperation() string {
 	operation := c.GetOperationInProgress()
-	if _, err := os.Stat(filepath.Join(c.gitDirectory, "SQUASH_MSG")); err == nil && operation == "" {
+	if _, err := os.Stat(filepath.Join(c.gitDirectory, "SQUASH_MSG")); worktree.MayExist(err) && operation == "" {
 		return squashOperation
 	}
 	return operation

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -153,7 +154,7 @@ func (c *Copy) IsCheckoutUnfinished(ctx context.Context) bool {
 	if _, err := os.Stat(c.getIndexPath()); errors.Is(err, fs.ErrNotExist) {
 		return !c.Head.IsZero()
 	}
-	if _, err := os.Stat(c.getCloneMarkerPath()); err != nil {
+	if _, err := os.Stat(c.getCloneMarkerPath()); !worktree.MayExist(err) {
 		return false
 	}
 	// The user may have finished it with stock Git.
@@ -179,7 +180,7 @@ func (c *Copy) CheckOutHead(ctx context.Context) error {
 	}
 	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
-		return err != nil || !info.Mode().IsRegular() || info.Size() == 0
+		return !worktree.MayExist(err) || (err == nil && (!info.Mode().IsRegular() || info.Size() == 0))
 	})
 	contents, err := c.HashFiles(ctx, paths)
 	if err != nil {

@@ -11,8 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2/maybe"
-
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -49,7 +48,7 @@ func (c *Copy) CheckOutDirectories(ctx context.Context, directories []string) er
 		return slices.DeleteFunc(files, func(file File) bool { return oldByPath[file.Path] == file }), err
 	}})
 	if err != nil {
-		return errors.Join(err, maybe.WriteFile(patternsPath, oldPatterns, 0o666))
+		return errors.Join(err, atomicfile.WriteFile(patternsPath, oldPatterns, 0o666))
 	}
 	return nil
 }

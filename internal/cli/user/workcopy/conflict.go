@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -133,7 +134,10 @@ func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bo
 		files[index].Path = path
 		info, err := c.GetWorktree().Lstat(path)
 		switch {
-		case err != nil || info.IsDir():
+		case !worktree.MayExist(err):
+		case err != nil:
+			return nil, err
+		case info.IsDir():
 		case info.Mode().IsRegular():
 			files[index].Mode, regularPaths = object.ModeFile, append(regularPaths, path)
 		default:
@@ -256,10 +260,10 @@ func (c *Copy) readReftableRef(name string) oid.ID {
 // IsUnmerged reports a conflict that is not marked as resolved.
 func (c Change) IsUnmerged() bool { return c.isUnmerged }
 
-// IsOnDisk reports whether path is a file or a symbolic link in the working tree.
+// IsOnDisk reports whether path is a file or a symbolic link in the working tree, or cannot be examined.
 func (c *Copy) IsOnDisk(path string) bool {
 	info, err := c.GetWorktree().Lstat(path)
-	return err == nil && !info.IsDir()
+	return worktree.MayExist(err) && (err != nil || !info.IsDir())
 }
 
 // ReadSmallWorkingFile returns nil unless path is a readable regular file of at most maxSize bytes.

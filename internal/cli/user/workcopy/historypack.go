@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
@@ -42,7 +43,7 @@ func (c *Copy) downloadHistory(ctx context.Context) (tip oid.ID, err error) {
 	// Git finds a pack by its index, which is therefore last.
 	for _, extension := range []string{".promisor", ".pack", ".idx"} {
 		target := filepath.Join(c.CommonDirectory, "objects", "pack", "pack-"+checksum.String()+extension)
-		if err := os.Rename(stem+extension, target); err != nil {
+		if err := atomicfile.Rename(stem+extension, target); err != nil {
 			return oid.Zero, err
 		}
 	}

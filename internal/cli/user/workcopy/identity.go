@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 )
 
@@ -191,13 +192,9 @@ func readIdentityRecords(gitDirectory string) ([]identityRecord, error) {
 
 // writeIdentity replaces path atomically. The caller holds its file lock.
 func writeIdentity(path string, content identityFile) error {
-	file, err := os.Create(path + ".new")
+	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}
-	encodeError := json.NewEncoder(file).Encode(content)
-	if err := errors.Join(encodeError, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.WriteFile(path, append(encoded, '\n'), 0o666)
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/timing"
@@ -111,7 +112,7 @@ func (i *indexCopy) acceptRefresh(ctx context.Context, content []byte) error {
 
 // replaceOriginal requires the lock, and releases it.
 func (i *indexCopy) replaceOriginal() error {
-	err := os.Rename(i.path, i.workingCopy.getIndexPath())
+	err := atomicfile.Rename(i.path, i.workingCopy.getIndexPath())
 	if err == nil {
 		i.unlockOriginal()
 	}

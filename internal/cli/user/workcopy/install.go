@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
 )
@@ -27,13 +28,13 @@ func (c *Copy) addToSnapshot(snapshot fileSnapshot, paths ...string) {
 	}
 }
 
-// TrackSaves returns a function that reports whether one of paths has been saved since this call. It starts no process.
+// TrackSaves returns a function that reports whether one of paths may have been saved since this call. It starts no process.
 func (c *Copy) TrackSaves(paths []string) (isSaved func(path string) bool) {
 	snapshot := fileSnapshot{}
 	c.addToSnapshot(snapshot, paths...)
 	return func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
-		return err == nil && !isSameVersion(snapshot[path], info)
+		return worktree.MayExist(err) && (err != nil || !isSameVersion(snapshot[path], info))
 	}
 }
 
@@ -61,6 +62,8 @@ func (i *fileInstaller) installFiles(files []File) error {
 		if _, err := i.source.Lstat(file.Path); err == nil && !file.IsAbsent() {
 			written = append(written, file)
 			continue
+		} else if err != nil && worktree.MayExist(err) {
+			return err
 		}
 		if err := i.moveToBackup(file.Path); err != nil {
 			return err
@@ -174,7 +177,7 @@ func removeEmptyTree(directory string) {
 
 // moveFile returns the metadata of what it has moved. It also works between file systems, as for a worktree on another disk.
 func moveFile(source, destination string) (fs.FileInfo, error) {
-	err := os.Rename(source, destination)
+	err := renameWithoutReplacing(source, destination)
 	if err == nil {
 		return os.Lstat(destination)
 	}
@@ -189,13 +192,23 @@ func moveFile(source, destination string) (fs.FileInfo, error) {
 		return nil, err
 	}
 	info, err := os.Lstat(source)
-	if _, statError := os.Lstat(destination); err != nil || statError == nil || !isSameVersion(original, info) {
-		return nil, errors.Join(err, fmt.Errorf("%s or %s changed during the copy", source, destination))
+	if err != nil || !isSameVersion(original, info) {
+		return nil, errors.Join(err, fmt.Errorf("%s changed during the copy", source))
 	}
-	if err := os.Rename(temporaryPath, destination); err != nil {
+	if err := renameWithoutReplacing(temporaryPath, destination); err != nil {
 		return nil, err
 	}
 	return info, os.Remove(source)
+}
+
+// renameWithoutReplacing examines destination before each attempt, since an editor can save it between two of them.
+func renameWithoutReplacing(source, destination string) error {
+	return atomicfile.Retry(func() error {
+		if _, err := os.Lstat(destination); worktree.MayExist(err) {
+			return cmp.Or[error](err, &fs.PathError{Op: "rename", Path: destination, Err: fs.ErrExist})
+		}
+		return os.Rename(source, destination)
+	})
 }
 
 // copyIntoTree copies source to path in the temporary tree at root.

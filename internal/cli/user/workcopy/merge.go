@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -232,5 +233,8 @@ func (c *Copy) AddLocalAttribute(line string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(content, line+"\n"...), 0o666)
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target // A rename would replace the user's link.
+	}
+	return atomicfile.WriteFile(path, append(content, line+"\n"...), 0o666)
 }

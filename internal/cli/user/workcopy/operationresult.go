@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -27,7 +28,7 @@ type operationResult struct {
 }
 
 func (c *Copy) recordMergeDraft(tree, theirs oid.ID) error {
-	return os.WriteFile(filepath.Join(c.gitDirectory, mergeDraftFileName), []byte(formatIDLines([]oid.ID{tree, c.Head, theirs})), 0o666)
+	return atomicfile.WriteFile(filepath.Join(c.gitDirectory, mergeDraftFileName), []byte(formatIDLines([]oid.ID{tree, c.Head, theirs})), 0o666)
 }
 
 // readStateIDs returns the object ids in a file of the Git directory, or none if it is absent or malformed.

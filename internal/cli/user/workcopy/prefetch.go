@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -62,7 +63,7 @@ func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isP
 	maps.Copy(isPrefetched, isLocal)
 	// A torn write only repeats work.
 	content := header + formatIDLines(slices.Collect(maps.Keys(isPrefetched)))
-	return isPrefetched, os.WriteFile(recordPath, []byte(content), 0o666)
+	return isPrefetched, atomicfile.WriteFile(recordPath, []byte(content), 0o666)
 }
 
 // readPrefetchedTips returns none if the file is absent, malformed or for another cone.

@@ -8,8 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2/maybe"
-
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -44,7 +43,7 @@ func (c *Copy) WritePrivateBranch(branch PrivateBranch) error {
 	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(c.getPrivateBranchPath(), encoded, 0o666)
+	return atomicfile.WriteFile(c.getPrivateBranchPath(), encoded, 0o666)
 }
 
 // ForgetPrivateBranch deletes the record, if there is one.

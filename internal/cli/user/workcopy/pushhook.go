@@ -10,7 +10,8 @@ import (
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
-	"github.com/google/renameio/v2/maybe"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 const (
@@ -43,7 +44,7 @@ func (c *Copy) InstallPushHook(program string) error {
 	if _, err := os.Stat(c.getPushHookPath()); errors.Is(err, fs.ErrNotExist) || c.hasUserPushHook() {
 		return nil
 	}
-	return maybe.WriteFile(c.getPushHookPath(), fmt.Appendf(nil, pushHookFormat, shellescape.Quote(c.Remote), program), 0o777)
+	return atomicfile.WriteFile(c.getPushHookPath(), fmt.Appendf(nil, pushHookFormat, shellescape.Quote(c.Remote), program), 0o777)
 }
 
 // HasUploadCheck reports whether the pre-push hook has the line of InstallUploadCheck.
@@ -69,7 +70,7 @@ func (c *Copy) InstallUploadCheck(program string) error {
 	default:
 		hook = strings.TrimSpace(hook) + "\n" + line
 	}
-	return maybe.WriteFile(c.getPushHookPath(), []byte(hook), 0o777)
+	return atomicfile.WriteFile(c.getPushHookPath(), []byte(hook), 0o777)
 }
 
 // hasUserPushHook reports whether "git push" may run a hook that does more than upload LFS objects.

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -124,7 +124,7 @@ func (c *Copy) writeMergeState(ctx context.Context, draft *object.Commit) error 
 		files = [][2]string{{"MERGE_MSG", draft.Message}, {"MERGE_MODE", "no-ff"}, {"MERGE_HEAD", formatIDLines(draft.Parents[1:])}}
 	}
 	for _, file := range files {
-		if err := os.WriteFile(filepath.Join(c.gitDirectory, file[0]), []byte(file[1]), 0o666); err != nil {
+		if err := atomicfile.WriteFile(filepath.Join(c.gitDirectory, file[0]), []byte(file[1]), 0o666); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -23,8 +24,8 @@ type SubmoduleChange struct {
 
 // ListSubmoduleChanges returns the unstaged changes of submodules, which ListChanges omits.
 func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, error) {
-	if _, err := os.Stat(c.GetAbsolutePath(".gitmodules")); err != nil {
-		return nil, nil //nolint:nilerr // Without that file there are no submodules.
+	if _, err := os.Stat(c.GetAbsolutePath(".gitmodules")); !worktree.MayExist(err) {
+		return nil, nil // Without that file there are no submodules.
 	}
 	output, err := c.Git.Read(ctx,
 		"diff-files", "--raw", "-z", "--no-abbrev", "--ignore-submodules=dirty", "--diff-filter=M")
@@ -50,7 +51,7 @@ func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, err
 }
 
 func (c *Copy) isSubmoduleStale(ctx context.Context, path string, recorded oid.ID) (bool, error) {
-	submodule := gitcli.Runner{Directory: c.GetAbsolutePath(path)}
+	submodule := NewRunner(c.GetAbsolutePath(path))
 	checkedOut, err := readID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
 	if err != nil || c.Head.IsZero() {
 		return false, err
@@ -96,10 +97,10 @@ func (c *Copy) ListUnpushedSubmodules(ctx context.Context, base, tip oid.ID) (pa
 		if link.Mode != object.ModeGitlink {
 			continue
 		}
-		if _, err := c.GetWorktree().Lstat(link.Path + "/.git"); err != nil {
+		if _, err := c.GetWorktree().Lstat(link.Path + "/.git"); !worktree.MayExist(err) {
 			continue // It is not checked out, so the commit was not made here.
 		}
-		submodule := gitcli.Runner{Directory: c.GetAbsolutePath(link.Path)}
+		submodule := NewRunner(c.GetAbsolutePath(link.Path))
 		unpushed, err := readIDs(ctx, submodule, "rev-list", "--ignore-missing", "--max-count=1", link.ID.String(), "--not", "--remotes")
 		if err != nil {
 			return nil, err

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2/maybe"
-
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -90,7 +90,7 @@ func (c *Copy) StorePathspecs(paths []string) (string, error) {
 	content := ":(top,literal)" + strings.Join(paths, "\x00:(top,literal)") + "\x00"
 	directory := filepath.Join(c.gitDirectory, "causal-pathspecs")
 	path := filepath.Join(directory, fmt.Sprintf("%.6x", sha256.Sum256([]byte(content))))
-	return filepath.ToSlash(path), errors.Join(os.MkdirAll(directory, 0o777), maybe.WriteFile(path, []byte(content), 0o666))
+	return filepath.ToSlash(path), errors.Join(os.MkdirAll(directory, 0o777), atomicfile.WriteFile(path, []byte(content), 0o666))
 }
 
 // ListRestoreObstacles returns the user's files that "git restore" of changes would destroy:
@@ -105,7 +105,7 @@ func (c *Copy) ListRestoreObstacles(changes []Change) ([]string, error) {
 		if parent := c.GetWorktree().FindNonDirectoryParent(change.Path); parent != "" {
 			obstacles = append(obstacles, parent)
 		}
-		if _, err := c.GetWorktree().Lstat(change.Path); err != nil {
+		if _, err := c.GetWorktree().Lstat(change.Path); !worktree.MayExist(err) {
 			continue
 		}
 		root := c.GetAbsolutePath(change.Path)

@@ -221,7 +221,7 @@ func (c *Copy) listIgnoredObstacles(changes []Change, differences []Difference) 
 	var obstacles []Change
 	for _, difference := range differences {
 		if path := difference.New.Path; !isKnown[filekey.FromPath(path)] {
-			if info, err := c.GetWorktree().Lstat(path); err == nil && !info.IsDir() {
+			if c.IsOnDisk(path) {
 				obstacles = append(obstacles, Change{Path: path})
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -72,7 +73,7 @@ func Open(ctx context.Context, directory string) (*Copy, error) {
 	if err := cmp.Or(c.locate(ctx, git), queries.Wait()); err != nil {
 		return nil, err
 	}
-	c.Git, c.Remote = gitcli.Runner{Directory: c.Root}, c.selectRemote()
+	c.Git, c.Remote = NewRunner(c.Root), c.selectRemote()
 	return c, nil
 }
 
@@ -119,7 +120,7 @@ func (c *Copy) GetOperationInProgress() string {
 		{"rebase-merge", "rebase"}, {"rebase-apply/applying", "am"}, {"rebase-apply", "rebase"}, {"MERGE_HEAD", "merge"},
 		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
 	} {
-		if _, err := os.Stat(filepath.Join(c.gitDirectory, operation.file)); err == nil || !c.readReftableRef(operation.file).IsZero() {
+		if _, err := os.Stat(filepath.Join(c.gitDirectory, operation.file)); worktree.MayExist(err) || !c.readReftableRef(operation.file).IsZero() {
 			return operation.subcommand
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"strings"
+
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // listedWorktree is a working tree of the clone. branch is empty if its HEAD is detached.
@@ -17,7 +19,7 @@ func (c *Copy) listWorktrees(ctx context.Context) ([]listedWorktree, error) {
 		directory, _, _ := strings.Cut(strings.TrimPrefix(record, "worktree "), "\x00")
 		_, branch, _ := strings.Cut(record, "\x00branch refs/heads/")
 		branch, _, _ = strings.Cut(branch, "\x00")
-		if _, err := os.Stat(directory); err == nil {
+		if _, err := os.Stat(directory); worktree.MayExist(err) {
 			worktrees = append(worktrees, listedWorktree{directory, branch})
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2/maybe"
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 const (
@@ -37,5 +37,5 @@ func InstallHook(directory, program string) (isInstalled bool, err error) {
 		return strings.Contains(body, HookSubcommand), nil
 	}
 	script := hookHeader + `test -n "$` + SkipVariable + `" || ` + program + " " + HookSubcommand + " </dev/null || true\n"
-	return true, maybe.WriteFile(hookPath, []byte(script), 0o777)
+	return true, atomicfile.WriteFile(hookPath, []byte(script), 0o777)
 }

@@ -15,10 +15,11 @@ func (f IndexedFile) GetSize() int64 { return int64(f.readField(sizeOffset)) }
 // HasFileStatus reports false if Git has made the entry without a working file.
 func (f IndexedFile) HasFileStatus() bool { return f.readField(modifiedOffset) != 0 }
 
-// IsStatusChanged reports whether file is on disk with another size or modification time than Git recorded.
+// IsStatusChanged reports whether file is on disk with another size or modification time than Git recorded,
+// or cannot be examined.
 func (w Worktree) IsStatusChanged(file IndexedFile) bool {
 	info, err := os.Lstat(w.getFilePath(file.Path))
-	return err == nil && !file.matchesFile(info) && w.FindNonDirectoryParent(file.Path) == ""
+	return MayExist(err) && (err != nil || !file.matchesFile(info)) && w.FindNonDirectoryParent(file.Path) == ""
 }
 
 // ListIndexedFiles returns the files of the index that isSelected accepts, by path. It starts no process.

@@ -1,8 +1,10 @@
 package worktree
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"syscall"
 )
 
 // Lstat is os.Lstat for a path in the repository, and must precede every access to a working file. As in Git, a path
@@ -12,6 +14,12 @@ func (w Worktree) Lstat(filePath string) (fs.FileInfo, error) {
 		return nil, &fs.PathError{Op: "lstat", Path: w.getFilePath(filePath), Err: fs.ErrNotExist}
 	}
 	return os.Lstat(w.getFilePath(filePath))
+}
+
+// MayExist reports whether a file may exist after a stat that returned statError. Only a definite answer means
+// absence: after any other failure, such as a denied access, the file may have an edit.
+func MayExist(statError error) bool {
+	return !errors.Is(statError, fs.ErrNotExist) && !errors.Is(statError, syscall.ENOTDIR)
 }
 
 // FindNonDirectoryParent returns the first ancestor of filePath that is a symbolic link or a regular file, or "".

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -44,7 +45,7 @@ func (w Worktree) SnapshotIndex() error {
 	if err := linkOrCopyFile(indexPath, temporaryPath); err != nil {
 		return ignoreAbsence(err) // The first checkout is unfinished.
 	}
-	return os.Rename(temporaryPath, snapshotPath)
+	return atomicfile.Rename(temporaryPath, snapshotPath)
 }
 
 // MakeWritable undoes the read-only mode, which git-lfs gives to lockable files, of those of paths that are on disk.
