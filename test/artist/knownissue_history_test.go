@@ -95,21 +95,3 @@ func TestKnownIssueWaitsFormACycleAcrossScopes(t *testing.T) {
 		waiter.expectExit(-1)
 	}
 }
-
-func TestKnownIssueStockPruneStopsAtAVersionThatWasStagedAndReplaced(t *testing.T) {
-	alice := newStudio(t).join("alice", "a")
-	alice.runCausal("setup")
-	alice.runCausal("lock", harbor)
-	alice.WriteFile(harbor, "staged")
-	alice.RunGit("add", harbor)
-	alice.edit(harbor, "harbor v1")
-
-	output, err := alice.TryRun("git", "lfs", "prune")
-
-	if strings.HasPrefix(alice.RunGit("lfs", "version"), "git-lfs/3.3.") { // It verifies no unreachable object.
-		require.NoError(t, err)
-		return
-	}
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "missing on remote")
-}

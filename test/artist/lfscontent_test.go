@@ -198,3 +198,22 @@ func TestMergeAsksWhichVersionOfAnExemptBinaryFileToKeep(t *testing.T) {
 		})
 	}
 }
+
+func TestStockPruneAfterSetupKeepsAReplacedStagedVersionIfItCanVerifyIt(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "staged")
+	alice.RunGit("add", harbor)
+	alice.edit(harbor, "harbor v1")
+
+	output, err := alice.TryRun("git", "lfs", "prune")
+
+	if strings.HasPrefix(alice.RunGit("lfs", "version"), "git-lfs/3.3.") { // It verifies no unreachable object.
+		require.NoError(t, err)
+		return
+	}
+	require.Error(t, err)
+	require.Contains(t, output, "missing on remote")
+	require.NotEmpty(t, alice.Run("find", ".git/lfs/objects", "-name", client.HashObject([]byte("staged")).OID))
+}
