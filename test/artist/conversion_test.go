@@ -62,6 +62,21 @@ func TestSubmitRefusesToConvertABinaryFileAndItsCureKeepsEveryByte(t *testing.T)
 	}
 }
 
+func TestSubmitRefusesABinaryFileThatWasConvertedBeforeItsAttributeWasCorrected(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.CommitFile("Land/.gitattributes", "*.asset eol=lf\n")
+	alice.WriteFile(terrain, terrainContent)
+	alice.Run("touch", "-t", "200001010000", terrain) // Git would read a file again that is as new as the index.
+	alice.RunGit("add", terrain)
+	alice.RunGit("commit", "-m", "Add the terrain")
+	alice.WriteFile("Land/.gitattributes", "*.asset text=auto eol=lf\n")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Correct the attribute"))
+
+	s.expectPushed("main", terrain, terrainContent)
+}
+
 func TestRescueSavesEveryByteOfABinaryFileThatGitWouldConvert(t *testing.T) {
 	alice := newStudio(t).joinWithClone("alice", "a")
 	alice.CommitFile("Land/.gitattributes", "*.asset eol=lf lockable\n")

@@ -18,10 +18,10 @@ import (
 // plainExtensionPattern matches a file name extension that needs no escaping in an attributes file.
 var plainExtensionPattern = regexp.MustCompile(`^\.\w+$`)
 
-// refuseCorruptions refuses a submit of binary files that Git converts as text, among changedPaths and the user's unpushed commits.
+// refuseCorruptions refuses a submit of binary files that Git converts as text, among changes and the user's unpushed commits.
 // Staging leaves the working file intact, so it also shows what a commit has lost.
-func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, changedPaths []string) error {
-	paths := slices.Clone(changedPaths)
+func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, changes []workcopy.Change) error {
+	paths := mapSlice(changes, getChangedPath)
 	if head := s.workingCopy.Head; head != s.workingCopy.SharedBase && !head.IsZero() {
 		differences, err := s.workingCopy.ListOwnDifferences(ctx, head)
 		if err != nil {
@@ -31,11 +31,37 @@ func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, 
 			paths = append(paths, difference.New.Path)
 		}
 	}
-	corruptions, err := s.workingCopy.FindCorruptions(ctx, slices.Compact(slices.Sorted(slices.Values(paths))))
-	if len(corruptions) == 0 {
+	paths = listDistinct(paths)
+	corruptions, err := s.workingCopy.FindCorruptions(ctx, paths)
+	if err != nil {
 		return err
 	}
-	return explainCorruptions(corruptions, options, s.workingCopy.GetRelativePath)
+	if len(corruptions) > 0 {
+		return explainCorruptions(corruptions, options, s.workingCopy.GetRelativePath)
+	}
+	isUnstaged := map[string]bool{}
+	for _, change := range changes {
+		isUnstaged[change.Path] = change.IsUnstaged()
+	}
+	paths, err = s.workingCopy.ListConvertedFiles(ctx, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return refuse(CodeLocalEdits, "Git converted line ends in the binary content of "+summarizePaths(paths)+" when it was staged. "+corruptionConsequence,
+		"Stage its exact bytes, and submit again:  "+formatRestageCommand(paths, nil, options, s.workingCopy.GetRelativePath))
+}
+
+const corruptionConsequence = "Nothing was committed or pushed."
+
+// formatRestageCommand returns the command that repeats a submit with the exact bytes of paths, and with attributesPaths.
+func formatRestageCommand(paths, attributesPaths []string, options SubmitOptions, getRelativePath func(string) string) string {
+	if options.Message == "" || len(options.Paths) > 0 {
+		options.Paths = listDistinct(slices.Concat(options.Paths, mapSlice(slices.Concat(attributesPaths, paths), getRelativePath)))
+	}
+	options.Message = cmp.Or(options.Message, "Stop converting binary files")
+	// Git does not read a staged or committed file again after a change of its attributes. --renormalize takes only tracked files.
+	pathspecs := explain.QuotePathspecs(paths...)
+	return "git add --sparse -- " + pathspecs + " && git add --sparse --renormalize -- " + pathspecs + " && " + options.formatCommitCommand()
 }
 
 func explainCorruptions(corruptions map[string]conversion.Corruption, options SubmitOptions, getRelativePath func(string) string) error {
@@ -51,17 +77,11 @@ func explainCorruptions(corruptions map[string]conversion.Corruption, options Su
 		advice = append(advice, formatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
 	}
 	causes, advice, attributesPaths = listDistinct(causes), listDistinct(advice), listDistinct(attributesPaths)
-	if options.Message == "" || len(options.Paths) > 0 {
-		options.Paths = listDistinct(slices.Concat(options.Paths, mapSlice(slices.Concat(attributesPaths, paths), getRelativePath)))
-	}
-	options.Message = cmp.Or(options.Message, "Stop converting binary files")
-	// Git does not read a staged or committed file again after a change of its attributes. --renormalize takes only tracked files.
-	pathspecs := explain.QuotePathspecs(paths...)
 	return refuse(CodeLocalEdits, slices.Concat(
 		[]string{"Git would corrupt the binary content of " + summarizePaths(paths) + ", because of the attribute " +
-			strings.Join(causes, " or ") + ". Nothing was committed or pushed."},
+			strings.Join(causes, " or ") + ". " + corruptionConsequence},
 		advice,
-		[]string{"Then submit again:  git add --sparse -- " + pathspecs + " && git add --sparse --renormalize -- " + pathspecs + " && " + options.formatCommitCommand()},
+		[]string{"Then submit again:  " + formatRestageCommand(paths, attributesPaths, options, getRelativePath)},
 	)...)
 }
 

@@ -62,11 +62,11 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseReplacedFiles(options, changes, isSelected); err != nil {
 		return err
 	}
-	selectedPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isSelected(path) })
-	if err := s.refuseUnseenEdits(ctx, options, selectedPaths, oid.Zero); err != nil {
+	selectedChanges := slices.DeleteFunc(slices.Clone(changes), func(change workcopy.Change) bool { return !isSelected(change.Path) })
+	if err := s.refuseUnseenEdits(ctx, options, mapSlice(selectedChanges, getChangedPath), oid.Zero); err != nil {
 		return err
 	}
-	if err := s.refuseCorruptions(ctx, options, selectedPaths); err != nil {
+	if err := s.refuseCorruptions(ctx, options, selectedChanges); err != nil {
 		return err
 	}
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {

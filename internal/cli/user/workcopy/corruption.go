@@ -51,6 +51,22 @@ func findFileCorruption(absolutePath string, attributes conversion.Attributes) (
 	return conversion.FindCorruption(attributes, file)
 }
 
+// ListConvertedFiles returns the binary working files among paths whose staged version has other line ends.
+// An attribute that has since been corrected leaves such a version, and Git takes the file for unchanged.
+func (c *Copy) ListConvertedFiles(ctx context.Context, paths []string) ([]string, error) {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !c.IsBinaryOnDisk(path) })
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	staged, err := c.readStagedFiles(ctx, paths)
+	return listFilePaths(slices.DeleteFunc(staged, func(file File) bool {
+		return !file.Mode.IsRegular() || c.compareWorkingFile(file) != conversion.EqualWithoutCR
+	})), err
+}
+
+// IsUnstaged reports a file that differs from the index.
+func (c Change) IsUnstaged() bool { return c.isUnstaged }
+
 // storeUnconvertedFiles gives each edited file that a conversion would corrupt a blob with exactly its bytes.
 // The caller may then replace the working file.
 func (c *Copy) storeUnconvertedFiles(ctx context.Context, files []LocalVersions) error {
