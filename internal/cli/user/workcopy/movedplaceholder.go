@@ -15,6 +15,7 @@ func (c *Copy) RecordReplacedMoves(placeholders []PointerFile, replacedPaths []s
 	if len(replacedPaths) == 0 {
 		return nil
 	}
+	isPointerSized := c.matchPointerSizes()
 	sources, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
 		return isReplaced[file.ID] && isPointerSized(file) && !c.IsOnDisk(file.Path)
 	})
