@@ -26,6 +26,9 @@ type LockRequest struct {
 	// BaseRevision is the newest pushed ancestor of the working copy.
 	BaseRevision string   `json:"base_revision,omitempty"`
 	Paths        []string `json:"paths"`
+	// MergedRevisions are up to three commits that a merge brings. One of them may supply the head of another file
+	// of a path's group, but never that of the path itself.
+	MergedRevisions []string `json:"merged_revisions,omitempty"`
 	// SkipMergeable leaves out mergeable files instead of refusing the request, and absent paths that
 	// nothing makes unmergeable, such as a deleted script.
 	SkipMergeable bool `json:"skip_mergeable,omitempty"`

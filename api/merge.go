@@ -63,6 +63,8 @@ type PlannedLock struct {
 	// Branch and BaseRevision are set if the request for the lock must name them instead of the caller's own.
 	Branch       string `json:"branch,omitempty"`
 	BaseRevision string `json:"base_revision,omitempty"`
+	// MergedRevisions is the value of LockRequest.MergedRevisions.
+	MergedRevisions []string `json:"merged_revisions,omitempty"`
 	// IsOverwrite reports that the push needs the option overwrite. IsBehind reports that neither side has the head.
 	IsOverwrite bool `json:"is_overwrite,omitempty"`
 	IsBehind    bool `json:"is_behind,omitempty"`

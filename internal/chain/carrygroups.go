@@ -24,6 +24,9 @@ func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
 			tree.addFile(file.File.Key, file.Link.Revision)
 		}
 		tree.changedKeys = tree.keys
+		if err := p.addKeptSidecars(&tree); err != nil {
+			return err
+		}
 		conflicts, err := graph.checkPlannedTree(&tree)
 		if err != nil {
 			return err
@@ -44,6 +47,27 @@ func (p *carryPlanner) takeConflictsWhole(plan *CarryPlan) error {
 			return err
 		}
 	}
+}
+
+// addKeptSidecars adds to tree the unmergeable sidecars of its files that the carry leaves as commit has them. If an
+// asset was moved or deleted while its sidecar was mergeable, no link need remove that sidecar.
+func (p *carryPlanner) addKeptSidecars(tree *plannedTree) error {
+	for _, owner := range tree.changedKeys {
+		for _, key := range filekey.ListGroupKeys(owner)[1:] {
+			_, isPlanned := tree.sources[key]
+			if file := p.files[key]; isPlanned || file == nil || file.chain.ownerKey != owner {
+				continue
+			}
+			kept, err := p.readSnapshot(p.commit, key)
+			if err != nil {
+				return err
+			}
+			if !kept.isAbsent() {
+				tree.addFile(key, p.commit)
+			}
+		}
+	}
+	return nil
 }
 
 // raiseToOneRevision raises keys to their positions at the first revision from which tree takes one of keys or of

@@ -12,6 +12,39 @@ import (
 // CheckLock answers a lock request. The result is about the file whose record has the lock of query.Path, which for
 // a sidecar can be its owner. It returns no *Refusal: the caller decides from the result.
 func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
+	check, err := r.checkGroup(query)
+	if err != nil || len(query.MergedRevisions) == 0 {
+		return check, err
+	}
+	for index := range check.Sidecars {
+		if err := r.applyMergedRevisions(query, &check.Sidecars[index]); err != nil {
+			return LockCheck{}, err
+		}
+	}
+	err = r.applyMergedRevisions(query, &check)
+	return check, err
+}
+
+// applyMergedRevisions applies query.MergedRevisions to the check of one file of the group.
+func (r *Rules) applyMergedRevisions(query LockQuery, check *LockCheck) error {
+	if check.File.Key == filekey.FromPath(query.Path) {
+		return nil
+	}
+	isMerged, err := containsMatch(query.MergedRevisions, func(revision oid.ID) (bool, error) {
+		at, chain, err := r.openFile(check.File, revision)
+		if err != nil {
+			return false, err
+		}
+		return chain.containsHead(at)
+	})
+	if isMerged {
+		check.TipContainsHead, check.BaseContainsHead = true, true
+	}
+	return err
+}
+
+// checkGroup is CheckLock without query.MergedRevisions.
+func (r *Rules) checkGroup(query LockQuery) (LockCheck, error) {
 	check, err := r.CheckFile(query)
 	if err == nil && check.UsesOwnerLock {
 		query.Path = filekey.GetGroupPath(check.Record.Path)

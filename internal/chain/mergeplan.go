@@ -70,6 +70,8 @@ type PlannedLock struct {
 	// Branch and its Tip contain the head. They are set if LockBase or the tip of LockBranch lacks it.
 	Branch string
 	Tip    oid.ID
+	// MergedRevisions is the value of LockQuery.MergedRevisions.
+	MergedRevisions []oid.ID
 	// IsOverwrite reports a chosen version that discards the head. IsBehind reports that neither side has the head.
 	IsOverwrite, IsBehind bool
 }
@@ -211,39 +213,4 @@ func (p *mergePlanner) applyPlan(plan MergePlan) (MergeQuery, error) {
 	}
 	result.Changes = changes
 	return query, nil
-}
-
-// planLock names a branch for the request if the user's own lacks the head, since only such a branch gets a lock.
-func (p *mergePlanner) planLock(file *mergedFile, cause Cause) (PlannedLock, error) {
-	lock := PlannedLock{Path: file.path, IsBehind: cause == CauseBehind}
-	lock.IsOverwrite = cause == CauseDiscards && p.query.Kind == KindMerge
-	hasHead := func(commit oid.ID) (bool, error) {
-		at, err := p.readSnapshot(commit, file.key)
-		if err != nil {
-			return false, err
-		}
-		return file.stored.containsHead(at)
-	}
-	lockBranch, _, err := p.Ledger.GetBranch(p.query.LockBranch)
-	if err != nil {
-		return lock, err
-	}
-	isLockable, err := hasHead(p.query.LockBase)
-	if isLockable && !lockBranch.Tip.IsZero() {
-		isLockable, err = hasHead(lockBranch.Tip)
-	}
-	if err != nil || isLockable || lock.IsBehind {
-		return lock, err
-	}
-	for _, name := range []string{p.query.SourceBranch, p.scope.Trunk, file.stored.record.Head.Branch} {
-		branch, _, err := p.Ledger.GetBranch(name)
-		if err == nil && branch.Scope == p.scope.Name && !branch.Tip.IsZero() {
-			isLockable, err = hasHead(branch.Tip)
-		}
-		if err != nil || isLockable {
-			lock.Branch, lock.Tip = name, branch.Tip
-			return lock, err
-		}
-	}
-	return lock, nil
 }

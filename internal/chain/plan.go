@@ -103,6 +103,9 @@ type LockQuery struct {
 	Tip oid.ID
 	// Base is the commit of the working copy, or oid.Zero if it is unknown.
 	Base oid.ID
+	// MergedRevisions are commits that a merge brings. CheckLock counts a head that one of them contains as
+	// contained in Tip and Base, for each file of the group except the one at Path.
+	MergedRevisions []oid.ID
 }
 
 // LockCheck answers a LockQuery. A lock is granted if IsMergeable is false,

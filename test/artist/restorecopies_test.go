@@ -43,6 +43,17 @@ func TestRestoreOfAConflictedVersionAsksWhichAssetOfAReusedPathItIs(t *testing.T
 	}
 }
 
+func TestRestoreToAPathAsksBeforeItDuplicatesAGUID(t *testing.T) {
+	_, alice, _ := joinWithSettings(t)
+
+	question := alice.expectRefusal(exitRefused, "restore", "HEAD", harbor, "--to", bay)
+
+	require.Contains(t, question, "the same asset as "+harbor)
+	alice.expectChanges()
+	alice.Run("sh", "-c", listCures(question)[1])
+	alice.expectFile(bayMeta, alice.ReadFile(harborMeta))
+}
+
 func TestRestoreToAPathWritesTheSidecarThere(t *testing.T) {
 	studio := newStudio(t)
 	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")

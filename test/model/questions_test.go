@@ -32,8 +32,8 @@ func (w *world) runJoiningBranch(actor *workingCopy, command string, environment
 	start := strings.Index(command, "git causal "+getProductVerb(finished.failedCommand))
 	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
 		if match[1] == defaultScopeLabel && finished.exitCode != 0 {
-			if w.tips[releaseBranch] == "" {
-				return finished, "for the scope of a branch, although only one scope is open"
+			if !w.isForkPointInRelease(actor) {
+				return finished, "for the scope of a branch, although only one scope has its fork point"
 			}
 			// A stock push is repeated whole. It is idempotent after the advice, which has created the branch.
 			return actor.runConfirmingChanges(match[2]+" && "+command[max(start, 0):], environment...)
@@ -47,6 +47,20 @@ func (w *world) runJoiningBranch(actor *workingCopy, command string, environment
 		return actor.runConfirmingChanges(match[2]+" && "+command[start:], environment...)
 	}
 	return finished, needless
+}
+
+// isForkPointInRelease reports whether releaseBranch has the nearest first-parent ancestor of HEAD that a shared branch has.
+// The users create no other branch in its scope.
+func (w *world) isForkPointInRelease(actor *workingCopy) bool {
+	pushed := set{}
+	for _, branch := range sharedBranches {
+		if tip := w.tips[branch]; tip != "" {
+			pushed.add(w.observer.listAncestors(tip))
+		}
+	}
+	history := strings.Fields(actor.mustRun("git rev-list --first-parent HEAD"))
+	index := slices.IndexFunc(history, func(id string) bool { return pushed[id] })
+	return index >= 0 && w.tips[releaseBranch] != "" && w.observer.listAncestors(w.tips[releaseBranch])[history[index]]
 }
 
 // runConfirmingChanges is runJoiningBranch for the question whether uncommitted changes are the user's own.

@@ -8,6 +8,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
 )
 
 // RefuseHeldLock refuses a lock that another user holds. missing is the head if
@@ -79,7 +80,13 @@ func RefuseQueuedLock(filePath, branch, waiter string) *api.Refusal {
 }
 
 // RefuseMergeableLock refuses a lock on a file that Git can merge.
+// It advises no attribute for a sidecar, because a pattern such as *.meta would give each script's a lock of its own.
 func RefuseMergeableLock(filePath, branch string) *api.Refusal {
+	if filekey.GetGroupPath(filePath) != filePath {
+		return newFileRefusal(api.CodeMergeable, filePath, branch, nil,
+			FormatName(filePath)+" is mergeable, so it needs no lock.",
+			"A sidecar shares the lock of its file if that needs one, unless the sidecar is marked -lockable.")
+	}
 	pattern := "*" + path.Ext(filePath)
 	if pattern == "*" {
 		pattern = "/" + filePath

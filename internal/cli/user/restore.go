@@ -29,6 +29,7 @@ asset, it names that file and needs --to.`,
 		})
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the later edits that the version lacks")
 	command.Flags().StringVar(&options.Destination, "to", "", "write the version of one file to this `path`")
+	command.Flags().BoolVar(&options.KeepBoth, "keep-both", false, "restore even if that leaves one asset or GUID at two paths")
 	return command
 }
 

@@ -122,6 +122,9 @@ func evaluateLock(
 		if err := origin.checkBaseScope(); err != nil {
 			return api.LockList{}, err
 		}
+		if err := origin.resolveMergedRevisions(body.MergedRevisions); err != nil {
+			return api.LockList{}, err
+		}
 		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)
 		grant = &proposedGrant{
 			Owner: request.getLockOwner(), RequestID: request.RequestID, ReadSequence: current.view.GetSequence(),

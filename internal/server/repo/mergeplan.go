@@ -87,6 +87,9 @@ func renderMergePlan(plan chain.MergePlan) api.MergeReply {
 			Path: api.EncodePath(lock.Path), Branch: lock.Branch,
 			IsOverwrite: lock.IsOverwrite, IsBehind: lock.IsBehind,
 		}
+		for _, revision := range lock.MergedRevisions {
+			rendered.MergedRevisions = append(rendered.MergedRevisions, revision.String())
+		}
 		if lock.Branch != "" {
 			rendered.BaseRevision = lock.Tip.String()
 		}

@@ -26,6 +26,8 @@ type workingCopy struct {
 	tip     oid.ID
 	// base is oid.Zero if the client did not supply it.
 	base oid.ID
+	// mergedRevisions is api.LockRequest.MergedRevisions.
+	mergedRevisions []oid.ID
 	// registeredBase is state.Branch.Base.
 	registeredBase oid.ID
 	// movesLocks is api.LockRequest.Move.
@@ -119,6 +121,24 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 	return base, err
 }
 
+// resolveMergedRevisions sets mergedRevisions. A group has at most one other file per sidecar suffix.
+func (w *workingCopy) resolveMergedRevisions(revisions []string) error {
+	if limit := len(filekey.SidecarSuffixes); len(revisions) > limit {
+		return api.Refusef(api.CodeTooLarge, "The request has %d merged_revisions; the limit is %d.", len(revisions), limit)
+	}
+	for _, revision := range revisions {
+		commit, err := w.history.resolveBase(revision)
+		if err != nil {
+			return err
+		}
+		if commit.IsZero() {
+			return api.Refusef(api.CodeInvalid, "The request has an empty element in merged_revisions.")
+		}
+		w.mergedRevisions = append(w.mergedRevisions, commit)
+	}
+	return nil
+}
+
 // checkFile returns the check of the file that has the lock of cleanPath.
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
 	return w.runCheck(w.rules.CheckLock, cleanPath)
@@ -129,7 +149,7 @@ func (w *workingCopy) runCheck(checkQuery func(chain.LockQuery) (chain.LockCheck
 	if err := w.ctx.Err(); err != nil {
 		return chain.LockCheck{}, err
 	}
-	check, err := checkQuery(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	check, err := checkQuery(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base, MergedRevisions: w.mergedRevisions})
 	w.applyPrivateTip(&check)
 	for index := range check.Sidecars {
 		w.applyPrivateTip(&check.Sidecars[index])

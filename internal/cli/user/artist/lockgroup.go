@@ -46,6 +46,14 @@ func matchHeldPaths(held map[string]string) func(path string) bool {
 	return matchLockedPaths(locks)
 }
 
+// selectsLock reports whether matcher matches a file that the lock at lockPath covers. A glob matches only an
+// existing sidecar, so that "*.meta" selects no asset without one.
+func (s *Session) selectsLock(matcher workcopy.Matcher, lockPath string) bool {
+	return matcher.Match(lockPath) || slices.ContainsFunc(listLockedPaths(api.Lock{Path: lockPath})[1:], func(sidecar string) bool {
+		return matcher.IsNamed(sidecar) || matcher.Match(sidecar) && s.workingCopy.IsOnDisk(sidecar)
+	})
+}
+
 func getLockPath(lock api.Lock) string { return lock.Path }
 
 // findCoveringLock returns the lock in locks that covers the file at path.

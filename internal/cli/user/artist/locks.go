@@ -64,7 +64,7 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 	}
 	result := LocksResult{Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, wasOffline), Locks: []api.Lock{}, cursor: view.Cursor}
 	for _, lock := range view.locks {
-		if matcher.Match(lock.Path) && (!options.OnlyMine || s.isUsersLock(&lock)) {
+		if s.selectsLock(matcher, lock.Path) && (!options.OnlyMine || s.isUsersLock(&lock)) {
 			result.Locks = append(result.Locks, lock)
 		}
 	}
@@ -124,6 +124,7 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 	if err != nil {
 		return err
 	}
+	isSelected := func(lockPath string) bool { return s.selectsLock(matcher, lockPath) }
 	cursor := view.cursor
 	stream, err := s.server.Watch(ctx, client.FeedQuery{Scope: view.Scope, Cursor: cursor})
 	if err != nil {
@@ -145,7 +146,7 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 	pollContext, stopPolling := context.WithCancel(ctx)
 	defer stopPolling()
 	// If report fails there, it also fails for the next record.
-	polling.Go(func() { _ = s.watchWaiters(pollContext, view, matcher.Match, holdsLock.Load, report) })
+	polling.Go(func() { _ = s.watchWaiters(pollContext, view, isSelected, holdsLock.Load, report) })
 	for {
 		changes, err := stream.ReadEvent()
 		if err != nil || changes.Reset {
@@ -163,11 +164,11 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 			if record.State == api.StateHeld && record.Owner == s.credentials.GetAccountName() {
 				isOwn[key] = true
 			}
-			if record.State == api.StateHeld && (!options.OnlyMine || record.Owner == s.credentials.GetAccountName()) && matcher.Match(record.Path) {
+			if record.State == api.StateHeld && (!options.OnlyMine || record.Owner == s.credentials.GetAccountName()) && isSelected(record.Path) {
 				isShown[key] = true
 			}
 			// Coalescing can hide the grant before a release, which is still news.
-			return !wasShown && !isShown[key] && (options.OnlyMine || !matcher.Match(record.Path))
+			return !wasShown && !isShown[key] && (options.OnlyMine || !isSelected(record.Path))
 		})
 		holdsLock.Store(len(isOwn) > 0)
 		if len(records) > 0 {

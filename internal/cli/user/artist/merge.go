@@ -413,16 +413,17 @@ func (s *Session) explainMergeLockRefusal(ctx context.Context, job mergeJob, cau
 	return cause
 }
 
-// lockForMerge sends one request per branch that the locks are based on.
+// lockForMerge sends one request per branch and merged revisions that the locks are based on.
 func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, result *MergeResult) error {
 	var requests []api.LockRequest
 	for _, lock := range needed {
 		branch := cmp.Or(lock.Branch, s.workingCopy.Branch)
 		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
-			return request.Branch == branch && request.BaseRevision == lock.BaseRevision
+			return request.Branch == branch && request.BaseRevision == lock.BaseRevision &&
+				slices.Equal(request.MergedRevisions, lock.MergedRevisions)
 		})
 		if index < 0 {
-			request := api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, SkipMergeable: true}
+			request := api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, MergedRevisions: lock.MergedRevisions, SkipMergeable: true}
 			index, requests = len(requests), append(requests, request)
 		}
 		requests[index].Paths = append(requests[index].Paths, lock.Path)

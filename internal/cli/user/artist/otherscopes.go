@@ -18,7 +18,7 @@ func (s *Session) listOtherScopeLocks(scope string, arguments []string) (OtherSc
 	filter, err := s.parseFilter(arguments)
 	locks := OtherScopeLocks{}
 	for _, lock := range ledger.Held {
-		if err == nil && lock.Scope != scope && s.isUsersLock(&lock) && filter.Match(lock.Path) {
+		if err == nil && lock.Scope != scope && s.isUsersLock(&lock) && s.selectsLock(filter, lock.Path) {
 			locks = append(locks, lock)
 		}
 	}

@@ -27,12 +27,17 @@ type RestoreOptions struct {
 	Overwrite bool
 	// Destination, if set, gets the version in place of the asset's current path. Paths must then name one asset.
 	Destination string
+	// KeepBoth allows Destination to get a GUID that another file has.
+	KeepBoth bool
 }
 
 func (o RestoreOptions) formatCommand() string {
 	command := explain.FormatRestoreCommand(o.Revision, o.Paths...)
 	if o.Destination != "" {
 		command += " --to " + explain.QuotePaths(o.Destination)
+	}
+	if o.KeepBoth {
+		command += " --keep-both"
 	}
 	if o.Overwrite {
 		command += " --overwrite"
@@ -207,7 +212,7 @@ func (s *Session) parseRestoreDestination(argument string, assetCount int) (stri
 }
 
 // planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that
-// may copy an asset without a destination. lockedPaths are the files that the command has locked so far.
+// may copy an asset without options.KeepBoth. lockedPaths are the files that the command has locked so far.
 func (r versionReader) planRestore(
 	ctx context.Context, paths []string, destination string, lockedPaths []string, options RestoreOptions,
 ) (restorePlan, error) {
@@ -218,7 +223,7 @@ func (r versionReader) planRestore(
 	if _, _, err := r.session.prepareRestoredFiles(ctx, plan); err != nil {
 		return nil, err
 	}
-	if destination == "" {
+	if !options.KeepBoth {
 		if err := r.refuseSecondCopies(ctx, plan, options, slices.Equal(plan.listPaths(), lockedPaths)); err != nil {
 			return nil, err
 		}

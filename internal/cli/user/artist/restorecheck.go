@@ -16,22 +16,24 @@ import (
 // asset, and chooses none: its only result is a question.
 
 // refuseSecondCopies refuses a plan that writes a version beside a file which may be the same asset.
-// isLocked reports that no further sync changes HEAD.
+// options.Destination answers which file is the asset, so only a GUID counts then. isLocked reports that no further sync changes HEAD.
 func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan, options RestoreOptions, isLocked bool) error {
 	isWritten := workcopy.MatchFiles(plan.listPaths())
 	for _, asset := range plan {
 		if !r.session.workingCopy.HasAsset(ctx, asset.version) {
 			continue
 		}
-		candidates, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
+		candidates, err := r.listGUIDOwners(ctx, asset)
 		if err != nil {
 			return err
 		}
-		guidOwners, err := r.listGUIDOwners(ctx, asset)
-		if err != nil {
-			return err
+		if options.Destination == "" {
+			connected, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
+			if err != nil {
+				return err
+			}
+			candidates = append(candidates, connected...)
 		}
-		candidates = append(candidates, guidOwners...)
 		var otherPaths []string
 		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
 			isOccupied, err := r.isOccupied(ctx, candidate, isLocked)
@@ -149,7 +151,8 @@ func (r versionReader) isOccupied(ctx context.Context, filePath string, isLocked
 	return head.Content != "" && !isRedirector, nil
 }
 
-// listGUIDOwners returns the files of HEAD that have a GUID which asset brings to its path, and that lack it in the revision.
+// listGUIDOwners returns the files of HEAD that have a GUID which asset brings to its path, except those other than
+// the asset itself that have it in the revision too.
 func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) (owners []string, _ error) {
 	workingCopy := r.session.workingCopy
 	for _, sidecar := range asset.sidecars {
@@ -160,6 +163,13 @@ func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) 
 		guid := workingCopy.ReadGUID(ctx, sidecar.version)
 		if guid == "" || guid == workingCopy.ReadGUID(ctx, current) {
 			continue
+		}
+		atOrigin, err := workingCopy.LookUpFile(workingCopy.Head, sidecar.version.Path)
+		if err != nil {
+			return nil, err
+		}
+		if workingCopy.ReadGUID(ctx, atOrigin) == guid {
+			owners = append(owners, filekey.GetGroupPath(atOrigin.Path))
 		}
 		differences, err := workingCopy.Diff(ctx, r.revision, workingCopy.Head)
 		if err != nil {
@@ -183,7 +193,10 @@ func (r versionReader) explainSecondCopy(
 	workingCopy := r.session.workingCopy
 	argument := workingCopy.GetRelativePath(asset.version.Path)
 	formatCommand := func(destination string, overwrites bool) string {
-		return RestoreOptions{options.Revision, []string{argument}, overwrites, workingCopy.GetRelativePath(destination)}.formatCommand()
+		return RestoreOptions{
+			Revision: options.Revision, Paths: []string{argument}, Overwrite: overwrites,
+			Destination: workingCopy.GetRelativePath(destination), KeepBoth: destination == asset.path,
+		}.formatCommand()
 	}
 	subject := "That version of " + explain.FormatName(asset.version.Path)
 	if asset.path != asset.version.Path {

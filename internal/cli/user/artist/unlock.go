@@ -137,9 +137,7 @@ func (s *Session) selectLocksToRelease(
 	held map[filekey.Key]api.Lock, selectors []workcopy.Selector, isForced bool,
 ) ([]api.Lock, error) {
 	var refusals []*api.Refusal
-	isNamedBySidecar := map[filekey.Key]bool{}
 	for _, selector := range selectors {
-		isNamedBySidecar[filekey.GetGroupKey(filekey.FromPath(selector.Path))] = true
 		if lock, _ := findCoveringLock(held, selector.Path); s.isHeldElsewhere(&lock) && !isForced {
 			refusals = append(refusals, explain.RefuseReleaseElsewhere(&lock))
 		}
@@ -151,7 +149,7 @@ func (s *Session) selectLocksToRelease(
 	var locks, kept []api.Lock
 	for _, key := range slices.Sorted(maps.Keys(held)) {
 		switch lock := held[key]; {
-		case !matcher.Match(lock.Path) && !isNamedBySidecar[key]:
+		case !s.selectsLock(matcher, lock.Path):
 		case s.isHeldElsewhere(&lock) && (!isForced || len(selectors) == 0):
 			kept = append(kept, lock)
 		default:

@@ -56,6 +56,9 @@ func (m Matcher) Match(filePath string) bool {
 	return m.matchKey(key) || (isSidecar && m.matchKey(owner))
 }
 
+// IsNamed reports whether filePath is the path of a selector, in any letter case.
+func (m Matcher) IsNamed(filePath string) bool { return m.keys[filekey.FromPath(filePath)] }
+
 func (m Matcher) matchKey(fileKey filekey.Key) bool {
 	for key := string(fileKey); ; key = getParent(key) {
 		if m.keys[filekey.Key(key)] {
