@@ -78,6 +78,19 @@ Other landings. "After" is 9fe7e87, which also has small carries and `merge --sq
   similar but has another GUID. Once `main` has taken the delete, `git causal merge` reports a conflict in the new `.meta`.
   Three generated commits reproduce it. We suspect Git's rename detection.
 
+## After "record, prove or ask"
+
+Perennial, two commits per branch, all six landings in rotation, one voter. One run each, of about two minutes.
+
+| Replay | Commits, landings | Refused commits | Wrong trees | Other findings |
+|---|---|---|---|---|
+| Deletes are left unstaged | 44, 12 | 10 | 10 | 0 |
+| Deletes are staged | 44, 22 | 0 | 0 | 0; 7 moves, all with evidence |
+
+`submit -m` now asks about every unstaged delete, because an interrupted checkout leaves the same state. The replay ran the first advice, which
+restores the file, and so diverged. It now stages its deletes, which is the other answer. The cost is real: an artist who deletes in the
+editor meets that question in 10 of these 44 commits. The landing `take` passes `--with-related`, since the replay generates the content of large files.
+
 ## Wrong guesses
 
 - We expected the default rotation to show refused landings at 33e25ab, as the study that led to this work had (11 in 172, by

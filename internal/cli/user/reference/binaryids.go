@@ -10,7 +10,7 @@ const (
 	// binaryKeySize is the number of bytes by which binary ids are indexed, and so their minimum length.
 	binaryKeySize   = 8
 	maxBinaryIDSize = 16
-	filterBitCount  = 1 << 20
+	filterBitCount  = 1 << 23
 )
 
 // binaryMatcher finds binary ids at any offset.

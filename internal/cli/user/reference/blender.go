@@ -52,6 +52,6 @@ func (i *Index) searchDecompressedBlend(file asset, decompressed io.Reader) Resu
 		file.content = content
 		return i.searchUnknownFormat(file)
 	}
-	paths := i.fileNames.findPaths(content)
+	paths := i.getFileNames().findPaths(content)
 	return Result{Paths: paths, IsComplete: source.err == nil && !i.hasSequence}
 }

@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"causal.example/causal/internal/chain/filekey"
 )
@@ -42,13 +43,15 @@ type Result struct {
 	IsComplete bool
 }
 
-// Index has the targets to search for. It is immutable, so searches may run concurrently.
+// Index has the targets to search for. Searches may run concurrently.
 type Index struct {
-	// names has the patterns for unknown formats, guids the GUIDs as text, and fileNames the patterns for models.
-	names, guids, fileNames *wordMatcher
-	binaryIDs               *binaryMatcher
-	pathsByKey              map[filekey.Key][]string
-	pathsByGUID             map[string][]string
+	// names has the patterns for unknown formats, and guids the GUIDs as text.
+	names, guids *wordMatcher
+	// getFileNames and getModelNames build their matchers at the first call. Only the latter varies the extension.
+	getFileNames, getModelNames func() *wordMatcher
+	binaryIDs                   *binaryMatcher
+	pathsByKey                  map[filekey.Key][]string
+	pathsByGUID                 map[string][]string
 	// packagesByKey has the Unreal packages by evidence.GetPathKey, and packagesByOwner by getExternalOwner.
 	packagesByKey   map[string][]string
 	packagesByOwner map[filekey.Key][]string
@@ -59,16 +62,18 @@ type Index struct {
 // NewIndex returns the index of targets.
 func NewIndex(targets []Target) *Index {
 	i := &Index{
-		names: newWordMatcher(), guids: newWordMatcher(), fileNames: newWordMatcher(), binaryIDs: newBinaryMatcher(),
-		pathsByKey: map[filekey.Key][]string{}, pathsByGUID: map[string][]string{},
+		names: newWordMatcher(), guids: newWordMatcher(), binaryIDs: newBinaryMatcher(),
+		getFileNames:  sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, nil) }),
+		getModelNames: sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, sourceTextureExtensions) }),
+		pathsByKey:    map[filekey.Key][]string{}, pathsByGUID: map[string][]string{},
 		packagesByKey: map[string][]string{}, packagesByOwner: map[filekey.Key][]string{},
 	}
-	i.fileNames.matchesPrefixes, i.guids.matchesPrefixes = true, true
+	i.guids.matchesPrefixes = true
 	for _, target := range targets {
 		key := filekey.FromPath(target.Path)
 		i.pathsByKey[key] = append(i.pathsByKey[key], target.Path)
 		i.addName(target.Path)
-		i.addFileName(target.Path)
+		i.hasSequence = i.hasSequence || sequencePattern.MatchString(target.Path)
 		i.addPackage(target.Path)
 		for _, guid := range target.GUIDs {
 			i.pathsByGUID[guid] = append(i.pathsByGUID[guid], target.Path)

@@ -204,7 +204,7 @@ func TestModelRefersToTextures(t *testing.T) {
 	targets := []Target{{Path: rust}, {Path: paint}, {Path: "Door.prefab"}}
 	compressed := compressText(newGzipWriter, blend)
 	runSearchTests(t, targets, []searchTest{
-		{"a.fbx", fbx + "Door.001\x00C:\\Textures\\Rust.tgaS", newComplete(rust)},
+		{"a.fbx", fbx + "Door.001\x00old paint.001\x00C:\\Textures\\Rust.tgaS", newComplete(rust)},
 		{"a.fbx", "; FBX 7.4.0\n" + `FileName: "old paint.jpg", "crust.png"`, newComplete(paint)},
 		{"a.dae", `<?xml?><COLLADA><init_from>../old%20paint.jpg</init_from>`, newComplete(paint)},
 		{"a.mtl", "newmtl Door\nmap_Kd rust.png", newComplete(rust)},
@@ -213,6 +213,7 @@ func TestModelRefersToTextures(t *testing.T) {
 		{"Models/a.glb", glbSignature + "sizesizeJSON" + gltf + "\x00BIN", newComplete(paint)},
 		{"Models/a.gltf", gltf[:60], newIncomplete(rust)},
 		{"a.blend", blend, newComplete(rust)},
+		{"a.blend", "BLENDER rust.tga", newComplete()},
 		{"a.blend", compressed, newComplete(rust)},
 		{"a.blend", compressText(newZstdWriter, blend), newComplete(rust)},
 		{"a.blend", compressed[:len(compressed)-4], newIncomplete(rust)},
