@@ -29,3 +29,18 @@ func TestLockOfAMergeableSidecarAdvisesNoAttribute(t *testing.T) {
 	require.Contains(t, refusal, "needs no lock")
 	require.NotContains(t, refusal, "*.meta lockable")
 }
+
+func TestLandOfASidecarChoosesItsAsset(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", harbor)
+	alice.writeSettings(1, 512)
+	alice.edit(harbor, "harbor v2")
+	bob.RunGit("fetch")
+	bob.RunGit("cherry-pick", "-x", "origin/props")
+
+	bob.runCausal("submit", "--land", harborMeta)
+
+	s.expectPushed("main", harbor, "harbor v2")
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 1, 512))
+}

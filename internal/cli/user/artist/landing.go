@@ -73,11 +73,11 @@ func (s *Session) omitChosenEdits(ctx context.Context, submitted submission, opt
 	if err != nil {
 		return nil, err
 	}
-	isNamed := workcopy.NewMatcher(selectors).Match
+	matcher := workcopy.NewMatcher(selectors)
 	for _, edit := range edits {
 		path := api.DecodePath(edit.Path)
 		key := filekey.FromPath(path)
-		isChosen := options.Land && (isNamed(path) || isNamed(filekey.GetGroupPath(path))) ||
+		isChosen := options.Land && (matcher.Match(path) || s.selectsLock(matcher, filekey.GetGroupPath(path))) ||
 			submitted.isPublished[key] && formatID(submitted.local.Files[key].ID) == edit.MissingLink.Content
 		for index := 0; !isChosen && index < len(merges); index++ {
 			if isChosen, err = s.isBroughtBy(merges[index], path, edit.MissingLink); err != nil {
