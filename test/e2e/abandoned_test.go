@@ -63,7 +63,7 @@ func TestRetractOfALargeCommitIsOneAuditEntry(t *testing.T) {
 	stream.WriteString("commit refs/heads/props\ncommitter A <a@example.com> 1 +0000\ndata 0\n")
 	fmt.Fprintf(&stream, "from %s\n", fixture.seed)
 	for index := range fileCount {
-		fmt.Fprintf(&stream, "M 100644 inline Props/%d/Rock%d.uasset\ndata 7\n%07d\n", index/500, index, index)
+		fmt.Fprintf(&stream, "M 100644 inline Props/%d/Rock%d.bin\ndata 8\n\x00%07d\n", index/500, index, index)
 	}
 	alice.WriteFile(".git/stream", stream.String())
 	alice.Run("sh", "-c", "git fast-import --quiet < .git/stream")

@@ -27,7 +27,7 @@ func TestOfARetractAndAConcurrentLandingOnlyOneSucceeds(t *testing.T) {
 				fmt.Fprintf(&stream, "from %s\n", tip)
 			}
 			for index := range count {
-				fmt.Fprintf(&stream, "M 100644 inline %s/%d-%d.uasset\ndata 5\n%05d\n", branch, commit, index, index)
+				fmt.Fprintf(&stream, "M 100644 inline %s/%d-%d.bin\ndata 6\n\x00%05d\n", branch, commit, index, index)
 			}
 		}
 		alice.WriteFile(".git/stream", stream.String())
