@@ -208,8 +208,10 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	if workingCopy.Config.Get("protocol.version") != "" {
 		values["protocol.version"] = []string{"2"}
 	}
-	if workingCopy.Config.Get(workcopy.PlaceholderKey) == "" {
-		values[workcopy.PlaceholderKey] = []string{"true"}
+	for _, key := range []string{workcopy.PlaceholderKey, workcopy.LongPathsKey} {
+		if workingCopy.Config.Get(key) == "" {
+			values[key] = []string{"true"}
+		}
 	}
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}

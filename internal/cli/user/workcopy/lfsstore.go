@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -77,7 +78,7 @@ func (s LFSStore) AddObject(pointer lfspointer.Pointer, write func(io.Writer) er
 	if err := errors.Join(write(file), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.Rename(file.Name(), path)
 }
 
 // RemoveObject deletes pointer's object.

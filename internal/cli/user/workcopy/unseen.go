@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2/maybe"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -100,7 +100,7 @@ func listUnseenRecords(gitDirectory string) []string {
 			paths = append(paths, filepath.Join(commonDirectory, unseenCopiesName, entry.Name()))
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return !worktree.MayExist(err) })
 }
 
 // addEditsOfOtherWorktrees adds the contents that other worktrees have recorded, since their commits may be checked out here.
@@ -147,11 +147,11 @@ func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 		return err
 	}
 	if copyPath := c.getUnseenCopyPath(); copyPath != "" {
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(copyPath), 0o777), maybe.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(copyPath), 0o777), atomicfile.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
 			return err
 		}
 	}
-	return maybe.WriteFile(path, encoded.Bytes(), 0o666)
+	return atomicfile.WriteFile(path, encoded.Bytes(), 0o666)
 }
 
 // RecordIndex notes the edits of unseen versions, and then takes the snapshot that shows what a later staged edit replaces.
@@ -200,7 +200,8 @@ func (c *Copy) addConflictingVersions(ctx context.Context, versions unseenVersio
 	}
 	paths := slices.DeleteFunc(slices.Collect(maps.Keys(unmerged)), func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
-		return err != nil || unmerged[path].Theirs.IsAbsent() || (statError == nil && !info.ModTime().Before(mergeHead.ModTime()))
+		return !worktree.MayExist(err) || unmerged[path].Theirs.IsAbsent() ||
+			(err == nil && statError == nil && !info.ModTime().Before(mergeHead.ModTime()))
 	})
 	isUnmergeable, err := c.FindUnmergeableOnDisk(ctx, paths)
 	if err != nil {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2/maybe"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -73,7 +73,7 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	}
 	git := index.configureGit(c.withProgress()).WithEnvironment("GIT_DIR="+c.gitDirectory, "GIT_WORK_TREE="+installer.source.Root)
 	git.Directory = installer.source.Root
-	files, err := write.checkOut(git.WithSetting("submodule.recurse", "false").WithSetting("core.longpaths", "true"))
+	files, err := write.checkOut(git.WithSetting("submodule.recurse", "false"))
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (c *Copy) storeUnfinishedWrites(trees []oid.ID) error {
 	if trees = slices.DeleteFunc(slices.Clone(trees), oid.ID.IsZero); len(trees) == 0 {
 		return ignoreAbsence(os.Remove(path))
 	}
-	return maybe.WriteFile(path, []byte(formatIDLines(trees)), 0o666)
+	return atomicfile.WriteFile(path, []byte(formatIDLines(trees)), 0o666)
 }
 
 func ignoreAbsence(err error) error {
