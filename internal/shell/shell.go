@@ -24,7 +24,7 @@ const (
 )
 
 // Variable is the environment variable with the user's Dialect.
-const Variable = "CAUSAL_SHELL"
+const Variable = "GIT_CAUSAL_SHELL"
 
 // SelectDialect returns the dialect that variableValue names, or else the default of operatingSystem, a GOOS value.
 func SelectDialect(variableValue, operatingSystem string) Dialect {

@@ -1,57 +1,12 @@
 package artist_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/testing/testcluster"
 )
-
-// The workaround is TestSubmitRefusesToPublishACarryOverAnEditWhoseRestoreIsUncommitted.
-func TestKnownIssueStockPushPublishesACarryOverAnEditWhoseRestoreIsUncommitted(t *testing.T) {
-	s := newStudio(t)
-	bob := takeOverRebasedEdit(s, 0)
-	bob.RunExpectingFailure("git push -o overwrite", "git", "push")
-
-	bob.runWronglyAccepted("push", "-o", "overwrite")
-
-	s.expectPushed("props", town, formatScene("1", "8"))
-	bob.expectFile(town, formatScene("bob", "8"))
-	bob.runCausal("submit", "-m", "Keep the edit")
-	s.expectPushed("props", town, formatScene("bob", "8"))
-}
-
-// The workaround is TestRescueInARebaseSavesAnEditThatGitMovedOntoAConflict.
-func TestKnownIssueRescueAfterStagingASideSavesOneOfTwoCollidingVersions(t *testing.T) {
-	t.Parallel()
-	for side, stagedContent := range map[string]string{"--ours": "harbor by bob", "--theirs": "port by bob"} {
-		t.Run(side, func(t *testing.T) {
-			s := newStudio(t)
-			alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
-			alice.submitMove(harbor, port)
-			bob.WriteFile(harbor, "harbor by bob")
-			bob.WriteFile(port, "port by bob")
-			bob.RunGit("add", "--all")
-			bob.RunGit("commit", "-m", "Create the port")
-			bob.RunExpectingFailure("CONFLICT (add/add)", "git", "pull", "--rebase")
-			bob.RunGit("checkout", side, port)
-			bob.RunGit("add", port)
-
-			output := bob.runCausal("rescue", port)
-
-			rescued := strings.Fields(bob.RunGit("ls-remote", "origin", "refs/heads/rescue/*"))[0]
-			testcluster.FailIfFixed(t, bob.RunGit("ls-tree", rescued, harbor) != "", output)
-			require.Equal(t, stagedContent, bob.readRescued(port))
-			bob.runCure(output)
-			bob.expectAbsent(harbor)
-			bob.expectFile(port, "harbor v0")
-			require.Equal(t, "harbor by bob", bob.RunGit("cat-file", "--filters", "main@{1}:"+harbor))
-			require.Equal(t, "port by bob", bob.RunGit("cat-file", "--filters", "main@{1}:"+port))
-		})
-	}
-}
 
 func TestKnownIssueEditAfterAMixedResetOfItsCarryIsRefused(t *testing.T) {
 	s := newCarryStudio(t)

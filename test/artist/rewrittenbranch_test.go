@@ -2,7 +2,6 @@ package artist_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +28,7 @@ func (a artist) expectRewriteRefusal() []string {
 	require.Contains(a.t, refusal, "rewritten or dropped pushed commits")
 	require.Equal(a.t, head, a.GetRevision("HEAD"))
 	require.Equal(a.t, pushedRefs, a.RunGit("ls-remote", "--heads", "origin"))
+	require.NotContains(a.t, refusal, "git push")
 	return listCures(refusal)
 }
 
@@ -42,26 +42,20 @@ func TestSubmitRefusesARewrittenBranchWithWorkingCommands(t *testing.T) {
 		"squash": "git reset --soft HEAD~2 && git commit --message Squash",
 		"pull":   "git pull --rebase origin main",
 	} {
-		for cureIndex, cureName := range []string{"keep", "replace"} {
-			t.Run(name+"/"+cureName, func(t *testing.T) {
-				s := newStudio(t)
-				alice := submitJunkAndEdit(s)
-				pushed := alice.GetRevision("HEAD")
-				alice.Run("sh", "-c", rewrite)
-				alice.runCausal("lock", crate)
-				rewritten := alice.CommitFile(crate, "crate v1")
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := submitJunkAndEdit(s)
+			pushed := alice.GetRevision("HEAD")
+			alice.Run("sh", "-c", rewrite)
+			alice.runCausal("lock", crate)
+			rewritten := alice.CommitFile(crate, "crate v1")
 
-				alice.Run("sh", "-c", alice.expectRewriteRefusal()[cureIndex])
+			alice.Run("sh", "-c", alice.expectRewriteRefusal()[0])
 
-				if cureName == "keep" {
-					require.Equal(t, rewritten+"\n"+pushed, alice.RunGit("rev-parse", "HEAD^@"))
-				} else {
-					require.Equal(t, rewritten, alice.GetRevision("HEAD"))
-				}
-				require.Contains(t, alice.RunGit("ls-remote", "origin", "props"), alice.GetRevision("HEAD"))
-				s.expectLocks()
-			})
-		}
+			require.Equal(t, rewritten+"\n"+pushed, alice.RunGit("rev-parse", "HEAD^@"))
+			require.Contains(t, alice.RunGit("ls-remote", "origin", "props"), alice.GetRevision("HEAD"))
+			s.expectLocks()
+		})
 	}
 }
 
@@ -91,7 +85,7 @@ func TestRewriteRefusalLandsAnAmendedAssetAsANewCommit(t *testing.T) {
 	}
 }
 
-func TestReplacingARewrittenBranchPublishesNoWithheldCarry(t *testing.T) {
+func TestMergingARewrittenBranchPublishesNoWithheldCarry(t *testing.T) {
 	s := newStudio(t)
 	alice := submitJunkAndEdit(s)
 	s.startBranch("bob", "crates", "main").edit(crate, "crate v1")
@@ -99,7 +93,7 @@ func TestReplacingARewrittenBranchPublishesNoWithheldCarry(t *testing.T) {
 	alice.CommitFile(notes, "new\n")
 	alice.RunGit("rebase", "origin/main")
 
-	alice.Run("sh", "-c", alice.expectRewriteRefusal()[1])
+	alice.Run("sh", "-c", alice.expectRewriteRefusal()[0])
 
 	s.expectPushed("props", crate, "crate v0")
 	s.expectPushed("props", notes, "new\n")
@@ -121,43 +115,17 @@ func TestRewriteRefusalOffersNoForcedPushOverNewerCommits(t *testing.T) {
 	s.expectPushed("props", crate, "crate v1")
 }
 
-func TestRewriteRefusalNamesTheFilesThatAReplacementDrops(t *testing.T) {
-	t.Parallel()
-	const warning = ", which drops or overwrites its changes to "
-	for name, test := range map[string]struct{ rewrite, expectedWarning string }{
-		"rebase": {"git rebase origin/main", ""},
-		"drop":   {"git rebase --onto origin/main HEAD~", warning + junkPath},
-		"amend":  {"echo new > junk.txt && git commit --all --amend --no-edit", ""},
-		"squash": {"git reset --soft HEAD~2 && echo new > junk.txt && git commit --all -m Squash", warning + junkPath},
-		"dropped delete": {
-			"git rm junk.txt && git causal submit -m Delete && git reset --hard HEAD~ && git rebase origin/main",
-			warning + junkPath,
-		},
-		"many files": {
-			"touch 1.txt 2.txt 3.txt 4.txt && git add . && git causal submit -m Add && git rm ?.txt && " +
-				"git commit --amend --allow-empty --no-edit",
-			warning + "1.txt 2.txt 3.txt 4.txt",
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			alice := submitJunkAndEdit(newStudio(t))
-			alice.Run("sh", "-c", test.rewrite)
+func TestRewriteRefusalCanUndoADroppedCommitInANewOne(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	pushed := alice.GetRevision("HEAD")
+	alice.RunGit("rebase", "--onto", "HEAD~2", "HEAD~")
 
-			refusal := alice.expectRefusal(exitLocalEdits, "submit")
+	alice.Run("sh", "-c", alice.expectRewriteRefusal()[1])
 
-			require.Contains(t, refusal, "Or replace the pushed branch"+test.expectedWarning+":  git push")
-		})
-	}
-}
-
-func TestRewriteRefusalCountsTheDroppedFilesAboveFifty(t *testing.T) {
-	alice := submitJunkAndEdit(newStudio(t))
-	alice.Run("sh", "-c", "for index in $(seq 101 153); do touch $index.txt; done && git add . && "+
-		"git causal submit -m Add && git rm 1??.txt && git commit --amend --allow-empty --no-edit")
-
-	refusal := alice.expectRefusal(exitLocalEdits, "submit")
-
-	require.Contains(t, refusal, "149.txt 150.txt and 3 more:  git push")
+	require.Equal(t, pushed, alice.RunGit("rev-parse", "origin/props^@"))
+	require.Empty(t, alice.RunGit("ls-tree", "origin/props", junkPath))
+	s.expectPushed("props", harbor, "harbor v1")
 }
 
 func TestRewriteRefusalOffersNoForcedPushOfATrunk(t *testing.T) {
@@ -169,7 +137,6 @@ func TestRewriteRefusalOffersNoForcedPushOfATrunk(t *testing.T) {
 
 	cures := alice.expectRewriteRefusal()
 
-	require.NotContains(t, strings.Join(cures, "\n"), "git push")
 	alice.Run("sh", "-c", cures[0])
 	s.expectPushed("main", notes, "new\n")
 }
@@ -233,7 +200,7 @@ func TestSyncRefusesARewrittenBranch(t *testing.T) {
 }
 
 // rescueRebasedEdit returns alice after a rescue of harbor from her rebased branch. The server has refused the copy of
-// her retracted edit, and a text conflict keeps the rescue from merging the pushed commits.
+// her retracted edit, and the rescue has asked for a merge of the pushed commits, which had a text conflict.
 func rescueRebasedEdit(s *studio) artist {
 	alice, bob := s.startBranch("alice", "props", "main"), s.join("bob", "a")
 	alice.edit(harbor, "harbor v1")
@@ -250,15 +217,17 @@ func rescueRebasedEdit(s *studio) artist {
 	refusal, err := alice.TryRun("git", "push", "--force-with-lease")
 	require.Error(s.t, err)
 	require.Contains(s.t, refusal, "git causal rescue "+harbor)
-	alice.runCausal("rescue", harbor)
+	conflict := alice.RunExpectingFailure(notes, "sh", "-c", listCures(alice.expectRefusal(exitLocalEdits, "rescue", harbor))[0])
+	alice.WriteFile(notes, "both\n")
+	alice.runCure(alice.RunExpectingFailure("git causal rescue "+harbor, "sh", "-c", listCures(conflict)[0]))
 	return alice
 }
 
-func TestForcedPushAfterARescueKeepsThePushedEditOfTheRescuedFile(t *testing.T) {
+func TestPushAfterARescueKeepsThePushedEditOfTheRescuedFile(t *testing.T) {
 	t.Parallel()
 	for name, push := range map[string]func(artist){
-		"advised":  func(alice artist) { alice.Run("sh", "-c", alice.expectRewriteRefusal()[1]) },
-		"repeated": func(alice artist) { alice.RunGit("push", "--force-with-lease") },
+		"submit": func(alice artist) { alice.runCausal("submit") },
+		"forced": func(alice artist) { alice.RunGit("push", "--force-with-lease") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStudio(t)

@@ -53,5 +53,5 @@ func AddUpstreamAdvice(refusal *api.Refusal) {
 	}
 	refusal.Message += fmt.Sprintf(
 		"\nIf you are not on %s, Git LFS has named your branch's upstream. Correct that:  %s",
-		FormatName(refusal.Branch), `git branch --set-upstream-to "origin/$(git branch --show-current)"`)
+		FormatName(refusal.Branch), "git branch --unset-upstream")
 }

@@ -28,12 +28,6 @@ func RefuseSubmitMerge(cause error, branch, updateCommand string) *api.Refusal {
 		branch, cause, updateCommand)
 }
 
-// FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
-// "git commit" would add the user's staged changes to it.
-func FormatFollowUpCommand(revision string) string {
-	return fmt.Sprintf(`git reset --soft "$(git commit-tree -p %.12s -m "Describe the change" HEAD:)"`, revision)
-}
-
 // RefuseUnconfirmedCommit refuses a submit at a replica without a majority, whose tip has revision through another user's push.
 func RefuseUnconfirmedCommit(revision, branch string) error {
 	return api.Refusef(api.CodeNoQuorum, "This office's branch %s has commit %s only through another user's provisional push. "+

@@ -3,7 +3,8 @@
 //
 // Git, Git LFS, the JSON API and the command line all show this one text. The
 // first line of a message stands alone, because Git shows only that line beside
-// a rejected ref. Paths and branch names in commands are quoted for a shell.
+// a rejected ref. Paths and branch names in commands are quoted for a POSIX
+// shell, and a command uses no other syntax than "&&", so that package shell can translate it.
 package explain
 
 import (

@@ -14,24 +14,23 @@ func DescribeUnchosenEdit(path, trunk string, link *api.Link) string {
 	return fmt.Sprintf("%s has an unlanded edit by %s, which this push would publish on %s.", FormatName(path), link.Author, trunk)
 }
 
-// refuseUnchosenEdit explains chain.CauseUnchosen. Its push repeats the option "overwrite", or the advice of
-// each of the two refusals would lead to the other.
+// refuseUnchosenEdit explains chain.CauseUnchosen.
 func refuseUnchosenEdit(violation chain.Violation, link *api.Link) *api.Refusal {
 	omitAdvice := "If you did not mean to land it, take it out of your commits:  git causal rescue " + quotePath(violation.Path)
 	if violation.IsSynced {
 		omitAdvice = "If you only took it with lock --sync, push your own commits without it:  git causal submit"
 	}
-	options := "-o " + api.PushOptionLand
-	if violation.IsOverwrite {
-		options += " -o " + api.PushOptionOverwrite
-	}
 	refPrefix := api.BranchRefPrefix
 	if violation.IsSubmit {
 		refPrefix = api.SubmitRefPrefix
 	}
+	landAdvice := "Or land it on purpose, which cannot be retracted:  git push -o " + api.PushOptionLand + " origin " +
+		shellescape.Quote(violation.Commit.String()+":"+refPrefix+violation.Branch)
+	if violation.IsOverwrite {
+		// Without the user's own option that command would be refused, and no advice is an overwriting push.
+		landAdvice = "Or land it on purpose, which cannot be retracted: add -o " + api.PushOptionLand + " to your push."
+	}
 	return newFileRefusal(api.CodeUnchosenEdit, violation.Path, violation.Branch, link,
-		DescribeUnchosenEdit(violation.Path, violation.Branch, link), DescribeLink(link), omitAdvice,
-		"Or land it on purpose, which cannot be retracted:  git push "+options+" origin "+
-			shellescape.Quote(violation.Commit.String()+":"+refPrefix+violation.Branch),
+		DescribeUnchosenEdit(violation.Path, violation.Branch, link), DescribeLink(link), omitAdvice, landAdvice,
 		"If git causal submit printed this, upgrade git-causal: that version cannot land the edit.")
 }

@@ -11,9 +11,6 @@ import (
 	"causal.example/causal/internal/chain"
 )
 
-// OverwriteCommand pushes a merge that discards an edit.
-const OverwriteCommand = "git push -o overwrite origin HEAD"
-
 // RefuseViolation renders one violation of the chain rule. link is the API form
 // of violation.Link, and lock is the file's current lock; either may be nil.
 func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) *api.Refusal {
@@ -59,7 +56,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
 			DescribeLink(link),
 			"Correct the merge, keeping the later edit:  git causal merge",
-			"Or discard the edit on purpose, holding the lock:  "+OverwriteCommand)
+			"Or discard the edit on purpose, holding the lock:  git causal submit --overwrite")
 	case chain.CauseUnchosen:
 		return refuseUnchosenEdit(violation, link)
 	case chain.CauseKeyClash:

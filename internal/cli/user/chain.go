@@ -139,6 +139,9 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 	} else {
 		renderRescuedFiles(w, result)
 	}
+	if result.OriginalRevision != "" {
+		w.printf("Your commits from before the rebase are saved there too, as revision %s.", result.OriginalRevision)
+	}
 	w.printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
 	for _, source := range result.UnmergedBranches {
 		w.printf("Branch %s no longer counts as merged. Merge the rest of it:  git causal merge %s",

@@ -16,7 +16,7 @@ func (a *application) newLockCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "lock PATH...",
 		Short:   "Lock files, directories or globs: all of them or none",
-		Example: "  git causal lock --sync Maps/Harbor.umap 'Props/**/Crate*.uasset'",
+		Example: "  git causal lock --sync Maps/Harbor.umap \"Props/**/Crate*.uasset\"",
 		Args: func(_ *cobra.Command, paths []string) error {
 			if len(paths) == 0 {
 				return errors.New("give at least one file, directory or glob")

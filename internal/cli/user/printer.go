@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"causal.example/causal/internal/cli/user/artist"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/shell"
 	"causal.example/causal/internal/timing"
 )
 
@@ -43,6 +45,8 @@ type printer struct {
 	stdout, stderr io.Writer
 	isJSON         bool
 	isTerminal     bool
+	// dialect applies to text. JSON has POSIX commands on every system.
+	dialect shell.Dialect
 
 	mutex sync.Mutex
 	// notices are those that no JSON object has included yet.
@@ -52,7 +56,15 @@ type printer struct {
 
 func newPrinter(stdout, stderr io.Writer) *printer {
 	file, isFile := stderr.(*os.File)
-	return &printer{stdout: stdout, stderr: stderr, isTerminal: isFile && term.IsTerminal(int(file.Fd())), countsByKind: map[artist.NoticeKind]int{}}
+	return &printer{
+		stdout: stdout, stderr: stderr, isTerminal: isFile && term.IsTerminal(int(file.Fd())),
+		dialect: shell.SelectDialect(os.Getenv(shell.Variable), runtime.GOOS), countsByKind: map[artist.NoticeKind]int{},
+	}
+}
+
+// renderAdvice returns text with its commands abbreviated, and in the syntax of the user's shell.
+func (p *printer) renderAdvice(text string) string {
+	return shell.RenderAdvice(abbreviateCommands(text), p.dialect)
 }
 
 func (p *printer) Notify(notice artist.Notice) {
@@ -71,7 +83,7 @@ func (p *printer) Notify(notice artist.Notice) {
 }
 
 func (p *printer) printMessage(message string) {
-	fmt.Fprintln(p.stderr, abbreviateCommands(gitproto.SanitizeMessage(message)))
+	fmt.Fprintln(p.stderr, p.renderAdvice(gitproto.SanitizeMessage(message)))
 }
 
 // printOmittedNotices counts the notices that Notify has left out.
@@ -177,7 +189,7 @@ func printResult[Result any](p *printer, result Result, render func(*textWriter,
 	if err := writer.table.Flush(); err != nil {
 		return err
 	}
-	_, err := io.WriteString(p.stdout, abbreviateCommands(text.String()))
+	_, err := io.WriteString(p.stdout, p.renderAdvice(text.String()))
 	return err
 }
 

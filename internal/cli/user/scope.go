@@ -89,7 +89,7 @@ func (a *application) newPatternsCommand() *cobra.Command {
 	command.AddCommand(&cobra.Command{
 		Use:     "add PATTERN [SCOPE]",
 		Short:   "Put matching new branches in SCOPE, or each in a scope of its own (admins only)",
-		Example: "  git causal scope patterns add 'release/*'",
+		Example: "  git causal scope patterns add \"release/*\"",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE:    editPatterns(addPattern),
 	}, &cobra.Command{

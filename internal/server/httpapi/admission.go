@@ -138,7 +138,7 @@ func (h *Handler) refuseAdmission(call *exchange, cause error) error {
 		return h.answerPush(call, func(*exchange, *gitproto.PushRequest, io.Reader) ([]string, error) { return nil, cause })
 	case gitproto.UploadPack:
 		call.setContentType("application/x-git-upload-pack-result")
-		_, err := call.Write(gitproto.AppendError(nil, h.convertError(call, cause).Message))
+		_, err := call.Write(gitproto.AppendError(nil, call.renderMessage(h.convertError(call, cause).Message)))
 		return err
 	default:
 		return cause

@@ -88,7 +88,7 @@ func (h *Handler) writeError(call *exchange, err error) {
 		}
 	}
 	// Git and Git LFS print the message to a terminal as it is.
-	refusal.Message = gitproto.SanitizeMessage(refusal.Message)
+	refusal.Message = call.renderMessage(refusal.Message)
 	write := func() { call.writeRefusal(status, &refusal) }
 	if call.hasLargeUnreadBody() {
 		call.writeAndLinger(write)

@@ -117,7 +117,7 @@ func (h *Handler) uploadPack(call *exchange) error {
 			return nil // git upload-pack has reported the failure, or the reply visibly lacks its end.
 		}
 		call.Header().Del("Content-Encoding")
-		_, err = call.Write(gitproto.AppendError(nil, gitproto.SanitizeMessage(refusal.Message)))
+		_, err = call.Write(gitproto.AppendError(nil, call.renderMessage(refusal.Message)))
 		return err
 	})
 }
@@ -137,7 +137,7 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		call.markStale(true)
 		messages = append(messages, warning)
 	}
-	output := gitproto.InjectMessages(flushingWriter{call}, messages)
+	output := gitproto.InjectMessages(flushingWriter{call}, call.renderMessages(messages))
 	selection, err := h.selectObjects(call, fetch)
 	if err != nil {
 		return err
@@ -245,7 +245,7 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 	})
 	stopKeepalives()
 	if err != nil {
-		message := gitproto.SanitizeMessage(h.convertError(call, err).Message) + "\n"
+		message := call.renderMessage(h.convertError(call, err).Message) + "\n"
 		_, err = output.Write(gitproto.AppendSideband(nil, gitproto.BandError, []byte(message)))
 	}
 	return err

@@ -56,7 +56,9 @@ func (h *Handler) answerPush(call *exchange, run pushFunc) error {
 	if refusal != nil && !request.HasReportStatus {
 		return refusal
 	}
-	_, err = call.Write(request.AppendReport(nil, buildReport(request.Commands, messages, refusal)))
+	report := buildReport(request.Commands, messages, refusal)
+	report.Messages = call.renderMessages(report.Messages)
+	_, err = call.Write(request.AppendReport(nil, report))
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -88,8 +87,12 @@ func (s *Session) refuseDroppedCommit(ctx context.Context, branch api.Branch, la
 		return err
 	}
 	if canSquash {
+		followUpCommand, err := s.formatFollowUpCommand(ctx, landed)
+		if err != nil {
+			return err
+		}
 		lines = append(lines, "Or add a commit that gives every file your version, and undoes what you dropped:  "+
-			explain.FormatFollowUpCommand(landed.String())+" && "+options.formatCommand())
+			followUpCommand+" && "+options.formatCommand())
 	}
 	return refuse(CodeLocalEdits, lines...)
 }

@@ -26,6 +26,8 @@ type RescueResult struct {
 	Branch   string        `json:"branch,omitempty"`
 	Revision string        `json:"revision,omitempty"`
 	Files    []RescuedFile `json:"files"`
+	// OriginalRevision, an ancestor of Revision, has the branch's commits from before an unfinished rebase.
+	OriginalRevision string `json:"original_revision,omitempty"`
 	// UnmergedBranches had a merge with a rescued file. It is now a squash, so a new merge offers that file again.
 	UnmergedBranches []string `json:"unmerged_branches,omitempty"`
 	// NextCommand continues with the user's other changes.
@@ -227,6 +229,9 @@ func (s *Session) rescueByRewriting(
 	rebuilt, rescued, err := planner.planRescue(ctx, selection.uncommitted)
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
+	}
+	if err := s.refuseRescueOfRewrittenBranch(ctx, rescued, selection.uncommitted); err != nil {
+		return err
 	}
 	if rebuilt.tip, err = planner.restorePushedVersions(ctx, rebuilt.tip); err != nil {
 		return err

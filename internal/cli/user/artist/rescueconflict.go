@@ -60,10 +60,17 @@ func (s *Session) rescueInPlace(
 	// Saving an edit that an abort would overwrite decides nothing, because its conflict stays in the index.
 	isUndecided, isEdited := workcopy.MatchFiles(plan.undecidedPaths), workcopy.MatchFiles(editedPaths)
 	isChoice := !s.workingCopy.GetMergeHead().IsZero() && slices.ContainsFunc(paths, isUndecided)
-	if isChoice {
+	rebaseRefusal, err := s.findRebaseRefusal(ctx)
+	if err != nil {
+		return err
+	}
+	keepsConflicts := isChoice || rebaseRefusal != nil
+	if keepsConflicts {
 		paths = slices.DeleteFunc(paths, func(path string) bool { return !isEdited(path) })
 	}
-	if len(paths) == 0 {
+	if len(paths) == 0 && rebaseRefusal != nil {
+		return rebaseRefusal
+	} else if len(paths) == 0 {
 		return s.refuseUndecidedMerge(ctx, plan.undecidedPaths)
 	}
 	inventory, err := s.workingCopy.ReadInventory(ctx, paths, true)
@@ -74,7 +81,7 @@ func (s *Session) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	saved, err := s.annotateCommits(ctx, s.workingCopy.Head)
+	saved, err := s.copyOperationHeads(ctx, result)
 	if err != nil {
 		return err
 	}
@@ -94,7 +101,7 @@ func (s *Session) rescueInPlace(
 	}
 	result.addFiles(paths)
 	tree, err := s.workingCopy.ReplaceInCommit(ctx, s.workingCopy.Head, rescue.kept)
-	if err == nil && isChoice {
+	if err == nil && keepsConflicts {
 		err = s.workingCopy.RestoreConflicts(ctx, inventory)
 	} else if err == nil {
 		err = s.workingCopy.RestoreFiles(ctx, tree, inventory)
@@ -104,6 +111,27 @@ func (s *Session) rescueInPlace(
 	}
 	result.NextCommand, err = s.getContinueCommand(ctx)
 	return err
+}
+
+// copyOperationHeads returns the first commit of a rescue branch: a copy of HEAD, with the branch's tip from before an
+// unfinished rebase as a second parent. The index can lack versions of that tip, as after the user has staged one
+// side of a conflict, and only the reflog would have them once the rebase ends.
+func (s *Session) copyOperationHeads(ctx context.Context, result *RescueResult) (oid.ID, error) {
+	head, err := s.annotateCommits(ctx, s.workingCopy.Head)
+	_, originalHead := s.workingCopy.ReadRebase()
+	if err != nil || originalHead.IsZero() {
+		return head, err
+	}
+	original, err := s.annotateCommits(ctx, originalHead)
+	if err != nil || original == originalHead || original == head {
+		return head, err // The server has originalHead, or gets it as head.
+	}
+	commit, err := s.workingCopy.ReadCommit(head)
+	if err != nil {
+		return oid.Zero, err
+	}
+	result.OriginalRevision = original.String()
+	return s.workingCopy.CreateCommit(ctx, commit.Tree, conflictRescueSubject+"\n", head, original)
 }
 
 // addMergedMoveHalves adds to selected the other ends of the moves that an unfinished

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -37,7 +34,6 @@ func (s *Session) refuseRewrittenBranch(
 	}
 	name := explain.FormatName(branch.Name)
 	summary := describeDroppedCommits(branch, dropped) + " Nothing was pushed."
-	mergeCure := mergeDroppedCure + options.formatCommand()
 	if dropped.IsReset && isTrunk {
 		s.notifyInfo(fmt.Sprintf("%s is a trunk, so it keeps the pushed commits that your reset dropped, up to %.12s.", name, dropped.Tip))
 		return nil
@@ -46,33 +42,30 @@ func (s *Session) refuseRewrittenBranch(
 	case err != nil:
 		return err
 	case len(paths) > 0:
+		followUpCommand, err := s.formatFollowUpCommand(ctx, dropped.Tip)
+		if err != nil {
+			return err
+		}
 		return refuse(CodeLocalEdits, summary, "No push can replace the pushed edit of "+summarizePaths(paths)+" unless it is retracted.",
 			fmt.Sprintf("Keep the pushed commits, and add your result as a new one:  %s && git causal lock %s && %s",
-				explain.FormatFollowUpCommand(dropped.Tip.String()), explain.QuotePaths(paths...), options.formatCommand()))
+				followUpCommand, explain.QuotePaths(paths...), options.formatCommand()))
 	case isTrunk:
 		return s.refuseDroppedCommit(ctx, branch, dropped.Tip, request.Commit, options, name+" is a trunk, so its commits cannot be replaced, only reverted.")
 	case tip != dropped.Tip:
 		return s.refuseDroppedCommit(ctx, branch, dropped.Tip, request.Commit, options, "The pushed branch also has newer commits that your branch never had.")
 	}
-	droppedPaths, err := s.listDroppedPaths(ctx, tip, request.Commit)
-	if err != nil {
-		return err
-	}
-	label := "Or replace the pushed branch:  "
-	if len(droppedPaths) > 0 {
-		label = "Or replace the pushed branch, which drops or overwrites its changes to " + formatDroppedPaths(droppedPaths) + ":  "
-	}
-	return refuse(CodeLocalEdits, summary, mergeCure, label+s.formatForcedPush(request, tip)+" && "+options.formatCommand())
+	return s.refuseDroppedCommit(ctx, branch, dropped.Tip, request.Commit, options)
 }
 
-// formatDroppedPaths names more paths than summarizePaths, because the user consents to their loss.
-// maxNamedCount keeps the preceding, lossless advice on the screen.
-func formatDroppedPaths(paths []string) string {
-	const maxNamedCount = 50
-	if len(paths) <= maxNamedCount {
-		return explain.QuotePaths(paths...)
+// formatFollowUpCommand stores the tree of HEAD as a child of parent, and returns the command that moves the branch
+// there. "git commit" would add the user's staged changes, and cmd.exe cannot substitute the output of "git commit-tree".
+func (s *Session) formatFollowUpCommand(ctx context.Context, parent oid.ID) (string, error) {
+	head, err := s.workingCopy.ReadCommit(s.workingCopy.Head)
+	if err != nil {
+		return "", err
 	}
-	return fmt.Sprintf("%s and %d more", explain.QuotePaths(paths[:maxNamedCount]...), len(paths)-maxNamedCount)
+	followUp, err := s.workingCopy.CreateCommit(ctx, head.Tree, "Apply the rewritten commits\n", parent)
+	return fmt.Sprintf("git reset --soft %.12s", followUp), err
 }
 
 // refuseSyncOfRewrittenBranch refuses a sync that would merge rewritten commits with their pushed originals.
@@ -86,16 +79,11 @@ func (s *Session) refuseSyncOfRewrittenBranch(ctx context.Context, branch api.Br
 		return err
 	}
 	summary, mergeCure := describeDroppedCommits(branch, dropped)+" Nothing was changed.", mergeDroppedCure+options.formatCommand()
-	preview, err := s.previewPush(ctx, branch.Scope, s.base, s.workingCopy.Head)
-	if err != nil {
-		return err
-	}
 	amendedPaths, err := s.listAmendedEdits(ctx, branch.Scope, dropped.Tip, s.workingCopy.Head)
 	if err != nil {
 		return err
 	}
-	// A refused forced push advises a lock, which can need this sync.
-	if len(preview.Refusals) > 0 && len(amendedPaths) == 0 {
+	if len(amendedPaths) == 0 {
 		return refuse(CodeLocalEdits, summary, mergeCure)
 	}
 	return refuse(CodeLocalEdits, summary, mergeCure, "Or list the other choices:  git causal submit")
@@ -139,67 +127,6 @@ func (s *Session) listAmendedEdits(ctx context.Context, scope string, droppedTip
 		paths = append(paths, api.DecodePath(refusal.Path))
 	}
 	return paths, err
-}
-
-// listDroppedPaths returns the sorted paths whose changes in pushedTip replacement lacks or overwrites.
-func (s *Session) listDroppedPaths(ctx context.Context, pushedTip, replacement oid.ID) ([]string, error) {
-	differentPaths, err := s.workingCopy.ListDifferentPaths(ctx, replacement, pushedTip)
-	if err != nil {
-		return nil, err
-	}
-	base, err := s.workingCopy.FindMergeBase(ctx, replacement, pushedTip)
-	if err != nil || base.IsZero() {
-		return differentPaths, err
-	}
-	merge, err := s.workingCopy.MergeCommits(ctx, replacement, pushedTip)
-	if err != nil {
-		return nil, err
-	}
-	mergedPaths, err := s.workingCopy.ListDifferentPaths(ctx, replacement, merge.Tree)
-	if err != nil {
-		return nil, err
-	}
-	// A merge ignores a change and its revert, although replacement may have a copy of only the change.
-	isReverted, err := s.findRevertedPaths(ctx, base, pushedTip)
-	revertedPaths := slices.DeleteFunc(differentPaths, func(path string) bool { return !isReverted[path] })
-	paths := slices.Concat(mergedPaths, merge.Conflicts, revertedPaths)
-	slices.Sort(paths)
-	return slices.Compact(paths), err
-}
-
-// findRevertedPaths returns the paths that a non-merge commit in base..tip changes, and that are equal in base and tip.
-func (s *Session) findRevertedPaths(ctx context.Context, base, tip oid.ID) (map[string]bool, error) {
-	commits, err := s.workingCopy.Git.Read(ctx, "rev-list", "--no-merges", base.String()+".."+tip.String())
-	if err != nil {
-		return nil, err
-	}
-	output, err := s.workingCopy.Git.WithInput(commits+"\n").Read(ctx,
-		"diff-tree", "--stdin", "--no-commit-id", "--no-renames", "--name-only", "-r", "-z")
-	if err != nil {
-		return nil, err
-	}
-	isReverted := map[string]bool{}
-	for _, path := range gitcli.SplitFields(output) {
-		isReverted[path] = true
-	}
-	differentPaths, err := s.workingCopy.ListDifferentPaths(ctx, base, tip)
-	for _, path := range differentPaths {
-		delete(isReverted, path)
-	}
-	return isReverted, err
-}
-
-// formatForcedPush returns the command that replaces expectedTip with request.Commit, which has no withheld carry.
-func (s *Session) formatForcedPush(request workcopy.PushRequest, expectedTip oid.ID) string {
-	branch, source := s.workingCopy.Branch, "HEAD"
-	if request.Commit != s.workingCopy.Head {
-		source = fmt.Sprintf("%.12s", request.Commit)
-	}
-	arguments := []string{"git", "push", fmt.Sprintf("--force-with-lease=%s:%.12s", branch, expectedTip)}
-	for _, option := range request.Options {
-		arguments = append(arguments, "-o", option)
-	}
-	return shellescape.QuoteCommand(append(arguments, s.workingCopy.Remote, source+":"+branch))
 }
 
 // formatCommand returns the command that repeats the submit once its changes are committed.

@@ -389,10 +389,6 @@ func (s *Session) assessSubmission(ctx context.Context, submitted submission) ([
 // only as text, and the one command that cures them all.
 func (s *Session) listUnpushableFiles(ctx context.Context, submitted submission, err error) error {
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
-	if isRefusal {
-		// A stock push would also publish the carries that a submit withholds.
-		refusal.Message = strings.ReplaceAll(refusal.Message, explain.OverwriteCommand, "git causal submit --overwrite")
-	}
 	if !isRefusal || !isRefusedEdit(err) {
 		return err
 	}

@@ -104,6 +104,15 @@ func (c *Copy) isTextConflict(written File) bool {
 	return hasConflictMarkers(bytes.NewReader(content))
 }
 
+// ReadRebase returns the new base of an unfinished rebase and the branch's tip before it. Both are zero outside a rebase.
+func (c *Copy) ReadRebase() (onto, originalHead oid.ID) {
+	for _, directory := range []string{"rebase-merge/", "rebase-apply/"} {
+		onto = cmp.Or(onto, cmp.Or(c.readStateIDs(directory+"onto")...))
+		originalHead = cmp.Or(originalHead, cmp.Or(c.readStateIDs(directory+"orig-head")...))
+	}
+	return onto, originalHead
+}
+
 // listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick or revert of several
 // commits, has made so far. An edit is a version that none of the commits being copied has.
 func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]uncommittedEdit, error) {

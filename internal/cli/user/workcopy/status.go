@@ -10,7 +10,10 @@ import (
 
 // readStatus takes the value of the option --untracked-files.
 func readStatus(ctx context.Context, git gitcli.Runner, untrackedMode string) ([]Change, error) {
-	output, err := git.Read(ctx, "status", "--porcelain=v2", "-z", "--no-renames", "--untracked-files="+untrackedMode, "--ignore-submodules=all")
+	output, stderr, err := git.Capture(ctx, "status", "--porcelain=v2", "-z", "--no-renames", "--untracked-files="+untrackedMode, "--ignore-submodules=all")
+	if err == nil {
+		err = checkStatFailures(ctx, git, stderr)
+	}
 	if err != nil {
 		return nil, err
 	}
