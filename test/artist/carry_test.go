@@ -219,13 +219,14 @@ func TestStockLFSCommandsWorkAroundACarry(t *testing.T) {
 	s.expectNoBranch(private)
 }
 
-func TestStockPushPublishesACarry(t *testing.T) {
+func TestStockPushWithLandPublishesACarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
 	private := s.getPrivateBranch(s.bob)
 	s.bob.CommitFile(notes, "bob's notes")
 	// This is the transport of a clone without setup.
-	require.Contains(t, s.bob.RunGit("-c", "remote.origin.vcs=http", "push"), api.FormatPublishedPrefix("alice", "props")+"1")
+	s.bob.RunExpectingFailure("-o land", "git", "-c", "remote.origin.vcs=http", "push")
+	require.Contains(t, s.bob.RunGit("-c", "remote.origin.vcs=http", "push", "-o", "land"), api.FormatPublishedPrefix("alice", "props")+"1")
 	s.bob.CommitFile(harbor, "harbor v2")
 	s.bob.RunGit("push")
 
@@ -240,7 +241,8 @@ func TestSubmitOfASquashSaysWhoseWorkItPublishes(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.RunGit("pull", "--squash", "origin", "props")
 
-	require.Contains(t, s.bob.runCausal("submit", "-m", "Land the props"), api.FormatPublishedPrefix("alice", "props")+"2")
+	s.bob.RunExpectingFailure("submit --land", "git", "causal", "submit", "-m", "Land the props")
+	require.Contains(t, s.bob.runCausal("submit", "--land", "Maps/Docks.umap", harbor), api.FormatPublishedPrefix("alice", "props")+"2")
 }
 
 func TestSubmitToAFeatureBranchListsOnlyUnlandedWork(t *testing.T) {
