@@ -100,6 +100,16 @@ func TestRescueOfARebasedBranchAsksForAMergeOfTheLastPush(t *testing.T) {
 	}
 }
 
+func TestRescueWorksOnABranchThatWasNeverPushed(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.RunGit("switch", "--create", "props", "origin/main")
+	alice.CommitFile(crate, "crate by alice")
+
+	alice.runCausal("rescue", crate)
+
+	require.Equal(t, "crate by alice", alice.readRescued(crate))
+}
+
 func TestAdviceForAStockPushPublishesNoCarryOverAnEditWhoseRestoreIsUncommitted(t *testing.T) {
 	s := newStudio(t)
 	bob := takeOverRebasedEdit(s, 0)

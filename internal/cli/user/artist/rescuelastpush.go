@@ -21,13 +21,20 @@ import (
 // if the remote-tracking ref has it and HEAD lacks it. Otherwise it returns zero.
 func (s *Session) findMissingPush(ctx context.Context) (oid.ID, error) {
 	workingCopy, branch := s.workingCopy, s.workingCopy.GetOperationBranch()
+	if branch == "" {
+		return oid.Zero, nil
+	}
+	trackingTip, err := workingCopy.ResolveCommit(ctx, workingCopy.GetTrackingRef(branch))
+	if err != nil || trackingTip.IsZero() {
+		return oid.Zero, err
+	}
 	record, err := s.store.ReadPushRecord()
 	if err != nil {
 		return oid.Zero, err
 	}
 	update := record.FindLastUpdate(api.BranchRefPrefix + branch)
 	pushed := cmp.Or(update.Submitted, update.NewTip)
-	if update.Ref == "" && branch != "" {
+	if update.Ref == "" {
 		// Only Git has recorded a push from before setup.
 		reflogs, err := workingCopy.ListTrackingUpdates(ctx, []string{branch})
 		if err != nil {
@@ -39,10 +46,6 @@ func (s *Session) findMissingPush(ctx context.Context) (oid.ID, error) {
 	}
 	if pushed.IsZero() || pushed == workingCopy.Head || update.IsLost {
 		return oid.Zero, nil
-	}
-	trackingTip, err := workingCopy.ResolveCommit(ctx, workingCopy.GetTrackingRef(branch))
-	if err != nil || trackingTip.IsZero() {
-		return oid.Zero, err
 	}
 	if isOnServer, err := workingCopy.IsAncestor(ctx, pushed, trackingTip); err != nil || !isOnServer {
 		return oid.Zero, err
