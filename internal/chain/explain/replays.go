@@ -28,8 +28,7 @@ type CopyRepair struct {
 	OtherRevisions []string
 }
 
-// RefuseCopyWithOriginal refuses a push whose tip has both originalRevision and copyRevision, which the server made of it.
-func RefuseCopyWithOriginal(originalRevision, copyRevision string, repair CopyRepair) error {
+func (repair CopyRepair) formatCommand() string {
 	commands, mergedRevisions := []string{"git fetch origin"}, repair.AcceptedRevisions
 	if repair.Branch != "" {
 		commands[0] += " " + QuotePaths(repair.Branch)
@@ -49,10 +48,24 @@ func RefuseCopyWithOriginal(originalRevision, copyRevision string, repair CopyRe
 		}
 		commands = append(commands, cherryPick.String())
 	}
+	return strings.Join(commands, " && ")
+}
+
+// RefuseDivergedCommit refuses a push whose tip has revision, a commit of a diverged push of pusher, who is not the caller.
+func RefuseDivergedCommit(revision, pusher string, repair CopyRepair) error {
+	return api.Refusef(api.CodeConflict, "This push would publish commit %.12s of %s, whose provisional push diverged and was left off its branch.\n"+
+		"Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
+		"Repeat your other commits without it, then push again:  %s\n"+
+		"Or, to publish that commit on purpose, pull and then run:  git push -o %s",
+		revision, FormatName(pusher), repair.formatCommand(), api.PushOptionLand)
+}
+
+// RefuseCopyWithOriginal refuses a push whose tip has both originalRevision and copyRevision, which the server made of it.
+func RefuseCopyWithOriginal(originalRevision, copyRevision string, repair CopyRepair) error {
 	return api.Refusef(api.CodeConflict, "This push has both commit %.12s and the copy of it that the server made, which is in %.12s.\n"+
 		"A merge of the two silently drops a revert of either. Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
 		"Repeat your other commits without it, then push again:  %s",
-		originalRevision, copyRevision, strings.Join(commands, " && "))
+		originalRevision, copyRevision, repair.formatCommand())
 }
 
 // DescribeKeptTrackingRefs tells that a fetch from the replica at gitURL has not moved the remote-tracking refs of branches.

@@ -14,7 +14,8 @@ import (
 // merge base lacks their change, so that merge silently drops a revert of either. No such history is accepted.
 
 // refuseCopiedOriginals returns nil unless the new tip of a branch has one of newCommits, which were not
-// accepted before and are listed parents first, together with a recorded copy of it.
+// accepted before and are listed parents first, together with a recorded copy of it, or
+// one that refuseDivergedCommits refuses. Both have the same cure.
 func (p *pushAttempt) refuseCopiedOriginals(objects *history, newCommits []oid.ID) error {
 	if p.options.isImport {
 		return nil
@@ -35,6 +36,9 @@ func (p *pushAttempt) refuseCopiedOriginals(objects *history, newCommits []oid.I
 				}
 				return explain.RefuseCopyWithOriginal(original.String(), copied.String(), repair)
 			}
+		}
+		if err := p.refuseDivergedCommits(objects, command, newCommits); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -98,7 +98,7 @@ func (u *submit) explainMergeError(objects *history, rules chain.Rules, landing 
 		return cause
 	}
 	added, err := objects.listNewObjects(rules, []oid.ID{u.tip})
-	if err == nil && len(landing.copied) > 0 {
+	if err == nil {
 		err = u.refuseCopiedCommits(objects, landing.oldTip, added.ids, workspace)
 	}
 	isLinear, linearError := isLinearHistory(objects.git, landing.unlanded)
@@ -115,7 +115,7 @@ func (u *submit) explainMergeError(objects *history, rules chain.Rules, landing 
 	return explain.RefuseSubmitMerge(cause, branch, explain.FormatUpdateCommand(branch, !canRebase))
 }
 
-// refuseCopiedCommits returns the refusal that any merge of tip and u.tip gets if tip has a recorded copy of one of newCommits.
+// refuseCopiedCommits returns the refusal that any merge of tip and u.tip gets from refuseCopiedOriginals, which no merge in the clone cures.
 func (u *submit) refuseCopiedCommits(objects *history, tip oid.ID, newCommits []oid.ID, workspace *gitstore.Incoming) error {
 	tree, err := workspace.GetTree(tip)
 	if err != nil {
@@ -125,7 +125,7 @@ func (u *submit) refuseCopiedCommits(objects *history, tip oid.ID, newCommits []
 	if err != nil {
 		return err
 	}
-	attempt := pushAttempt{commands: []gitproto.Command{{Ref: u.refName, Old: tip, New: merge}}}
+	attempt := pushAttempt{commands: []gitproto.Command{{Ref: u.refName, Old: tip, New: merge}}, options: u.options}
 	return attempt.refuseCopiedOriginals(objects, append(slices.Clip(newCommits), merge))
 }
 
