@@ -23,9 +23,6 @@ func (a *application) newDownloadCommand() *cobra.Command {
 
 func renderDownload(w *textWriter, result lfscache.DownloadResult) {
 	w.printf("Versions downloaded: %d. Placeholders replaced: %d.", result.ObjectCount, len(result.ReplacedPaths))
-	if result.PlaceholderCount > 0 {
-		w.printf("Placeholders whose content the server lacks: %d. Tell an admin.", result.PlaceholderCount)
-	}
 }
 
 func (a *application) newPruneCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -17,6 +18,7 @@ func (s *Session) getCache() lfscache.Cache {
 }
 
 // Download checks out the directories that arguments name, replaces placeholders, and downloads what a switch to a followed branch needs.
+// It fails if a placeholder remains, so that a build can rely on its exit code.
 func (s *Session) Download(ctx context.Context, arguments []string) (lfscache.DownloadResult, error) {
 	if _, err := s.connect(ctx); err != nil {
 		return lfscache.DownloadResult{}, err
@@ -24,7 +26,12 @@ func (s *Session) Download(ctx context.Context, arguments []string) (lfscache.Do
 	if err := s.addDirectories(ctx, arguments); err != nil {
 		return lfscache.DownloadResult{}, err
 	}
-	return s.getCache().Download(ctx)
+	result, err := s.getCache().Download(ctx)
+	if err == nil && result.PlaceholderCount > 0 {
+		err = api.Refusef(api.CodeMissingObject, "Placeholders whose content the server lacks: %d. Tell an admin. Placeholders replaced: %d.",
+			result.PlaceholderCount, len(result.ReplacedPaths))
+	}
+	return result, err
 }
 
 func (s *Session) addDirectories(ctx context.Context, arguments []string) error {

@@ -3,32 +3,73 @@ package artist
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
-// autoSetupKey, if "false", leaves a clone's configuration and hooks alone until the user runs setup.
-const autoSetupKey = "causal.autosetup"
+const (
+	// autoSetupKey, if "false", leaves a clone's configuration and hooks alone until the user runs setup.
+	autoSetupKey = "causal.autosetup"
+	// unfinishedSetupName is a file in the common directory that exists from the start of a first setup until one succeeds.
+	// remote.ReplicaKey does not prove that, because the remote helper and the hooks are installed after it.
+	unfinishedSetupName = "causal-setup-unfinished"
+	setupLockInterval   = 20 * time.Millisecond
+)
 
 // OpenWithSetup is Open for a command that the user typed. It first runs setup in a clone that has never had it,
 // because only then do stock Git commands there report their base revision and guard unmergeable files.
 // If setup fails, the command runs without it, and the next command repeats the attempt.
 func OpenWithSetup(ctx context.Context, directory string, reporter Reporter) (*Session, error) {
 	s, err := Open(ctx, directory, reporter)
-	if err != nil || s.workingCopy.Config.Get(remote.ReplicaKey) != "" || s.workingCopy.Config.Get(autoSetupKey) == "false" {
+	if err != nil || !needsFirstSetup(s.workingCopy) {
 		return s, err
 	}
 	s.Close()
-	// A token that a script passes in the environment must not reach the disk unasked.
-	options := SetupOptions{Credentials: s.credentials, skipsTokenStorage: os.Getenv(remote.TokenVariable) != ""}
-	switch _, err := Setup(ctx, directory, options, reporter); {
+	switch err := s.runFirstSetup(ctx, directory); {
 	case err == nil:
-		s.notifyInfo("This clone is now set up for git causal, Git LFS locks and editor plugins.")
 	case api.GetCode(err) == api.CodeUnauthenticated || ctx.Err() != nil:
 		return nil, err
 	case !isOffline(err):
 		s.notifyInfo("This clone could not be set up: " + err.Error())
 	}
 	return openAs(ctx, directory, s.credentials, reporter)
+}
+
+func needsFirstSetup(workingCopy *workcopy.Copy) bool {
+	_, statError := os.Stat(filepath.Join(workingCopy.CommonDirectory, unfinishedSetupName))
+	return workingCopy.Config.Get(autoSetupKey) != "false" && (workingCopy.Config.Get(remote.ReplicaKey) == "" || statError == nil)
+}
+
+// runFirstSetup holds a lock, because an editor starts several commands at once, and Git fails a concurrent write of its configuration.
+func (s *Session) runFirstSetup(ctx context.Context, directory string) error {
+	markerPath := filepath.Join(s.workingCopy.CommonDirectory, unfinishedSetupName)
+	fileLock := flock.New(markerPath+".lock", flock.SetPermissions(0o666))
+	if _, err := fileLock.TryLockContext(ctx, setupLockInterval); err != nil {
+		return err
+	}
+	defer fileLock.Close()
+	current, err := workcopy.Open(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer current.Close()
+	if !needsFirstSetup(current) {
+		return nil
+	}
+	if err := os.WriteFile(markerPath, nil, 0o666); err != nil {
+		return err
+	}
+	// A token that a script passes in the environment must not reach the disk unasked.
+	options := SetupOptions{Credentials: s.credentials, skipsTokenStorage: os.Getenv(remote.TokenVariable) != ""}
+	if _, err := Setup(ctx, directory, options, s.reporter); err != nil {
+		return err
+	}
+	s.notifyInfo("This clone is now set up for git causal, Git LFS locks and editor plugins.")
+	return os.Remove(markerPath)
 }

@@ -54,10 +54,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		_ = fetchOrigin.RedirectLFS(ctx, remoteName, replicaURL)
 	}
 	updateOwnHelper(ctx, origin, hasMajority)
-	if !hasMajority && config.Get(workcopy.PlaceholderKey) == "" {
-		// The setup of an earlier release set it only in a partial clone. The next transfer repeats a write that fails.
-		_ = git.WriteConfig(ctx, workcopy.PlaceholderKey, "true")
-	}
+	updatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
 	if hasMajority {
 		kept, _ := workcopy.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || isEpochNew(config, origin.GetEpoch()) {

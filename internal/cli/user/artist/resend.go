@@ -157,6 +157,11 @@ func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) erro
 			})
 		})
 		action := resend.Decide(update, tip, hasOnlyOwnCommits, graph)
+		if action == resend.ActionRepeat && slices.ContainsFunc(missing, func(work missingWork) bool {
+			return work.Branch == branch && resend.HaveDiverged(graph, work.Commit, update.NewTip)
+		}) {
+			action, r.obstacles[branch] = resend.ActionKeepLocal, "the branch has also had a tip without it, so a forced push may have removed it"
+		}
 		if graph.err != nil {
 			return graph.err
 		}

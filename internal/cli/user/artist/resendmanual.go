@@ -142,7 +142,7 @@ func (r *resender) listUnrecordedRefs(ctx context.Context, missing []missingWork
 	isMissing, err := findMissingRevisions(ctx, r.server, queries)
 	for _, query := range queries {
 		if branch, isBranch := strings.CutPrefix(query.Ref, api.BranchRefPrefix); isMissing[query] && isBranch {
-			r.addRemaining("The server lacks commits of local branch %s, and no push of them is recorded. To send them:  "+
+			r.addRemaining("The server lacks commits of local branch %s, which count as unpushed work. To send them:  "+
 				"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
 		} else if isMissing[query] {
 			r.addRemaining("The server lacks this clone's %s. If it had that tag before the restore:  %s",

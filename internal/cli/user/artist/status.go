@@ -104,6 +104,11 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := s.markPlaceholders(ctx, result.Files); err != nil {
 		return result, err
 	}
+	if len(arguments) == 0 {
+		if err := reportPlaceholders(ctx, s.workingCopy, s.reporter); err != nil {
+			return result, err
+		}
+	}
 	if err := s.markLostContents(ctx, result); err != nil {
 		return result, err
 	}

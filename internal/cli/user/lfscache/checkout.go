@@ -9,7 +9,7 @@ import (
 // DownloadCheckout downloads the LFS objects that a checkout of target over source writes.
 // It leaves that to git-lfs if the user has limited what git-lfs downloads.
 func (c Cache) DownloadCheckout(ctx context.Context, source, target oid.ID) error {
-	if config := c.WorkingCopy.Config; isSmudgeSkipped() || config.Get("lfs.fetchinclude")+config.Get("lfs.fetchexclude") != "" {
+	if config := c.WorkingCopy.Config; c.isSmudgeSkipped() || config.Get("lfs.fetchinclude")+config.Get("lfs.fetchexclude") != "" {
 		return nil
 	}
 	files, err := c.WorkingCopy.ListCheckoutPointers(ctx, source, target)

@@ -28,7 +28,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 		return 0, err
 	}
 	isPrefetched, err := c.WorkingCopy.PrefetchBlobs(ctx, cone, all)
-	if err != nil || isSmudgeSkipped() {
+	if err != nil || c.isSmudgeSkipped() {
 		return 0, err
 	}
 	followed = slices.DeleteFunc(followed, func(tip oid.ID) bool { return !isPrefetched[tip] })
@@ -39,9 +39,9 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 	return c.downloadObjects(ctx, pointers)
 }
 
-func isSmudgeSkipped() bool {
+func (c Cache) isSmudgeSkipped() bool {
 	isSkipped, _ := strconv.ParseBool(os.Getenv("GIT_LFS_SKIP_SMUDGE"))
-	return isSkipped
+	return isSkipped || c.WorkingCopy.HasSkippingFilter()
 }
 
 // DownloadResult is the result of Download.

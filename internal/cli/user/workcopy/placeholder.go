@@ -24,6 +24,7 @@ const PlaceholderKey = "lfs.skipdownloaderrors"
 // withSmudge returns a runner whose Git LFS filter writes an object's content or fails, whatever the user's settings.
 func withSmudge(git gitcli.Runner) gitcli.Runner {
 	git = git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0").WithSetting(PlaceholderKey, "false")
+	git = git.WithSetting("filter.lfs.process", "git-lfs filter-process") // "git lfs install --skip-smudge" adds an option that no variable overrides.
 	return git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "")
 }
 

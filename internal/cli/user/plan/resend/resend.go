@@ -25,6 +25,11 @@ func isAncestor(history History, ancestor, descendant oid.ID) bool {
 	return !ancestor.IsZero() && history.FindMergeBase(ancestor, descendant) == ancestor
 }
 
+// HaveDiverged reports whether neither of two tips contains the other. If one branch has had both, a forced update has removed one.
+func HaveDiverged(history History, left, right oid.ID) bool {
+	return !isAncestor(history, left, right) && !isAncestor(history, right, left)
+}
+
 // Comparison relates one push to the server's list of epochs.
 type Comparison struct {
 	// IsUndone reports that the push is after its epoch's last kept write, or that a later recovery has rewound its ref.

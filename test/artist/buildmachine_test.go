@@ -1,0 +1,64 @@
+package artist_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/client"
+)
+
+// pushLostEdit pushes an edit of crate, and deletes its LFS object at the only replica.
+func (s *studio) pushLostEdit() {
+	const content = "crate v1"
+	s.join("alice", "a").edit(crate, content)
+	id := client.HashObject([]byte(content)).OID
+	objectPaths, err := filepath.Glob(filepath.Join(s.cluster.Replicas[0].DataDirectory, "lfs/objects/*/*", id))
+	require.NoError(s.t, err)
+	require.Len(s.t, objectPaths, 1)
+	require.NoError(s.t, os.Remove(objectPaths[0]))
+}
+
+func TestStatusNamesAPlaceholderAndDownloadFailsWhileItRemains(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.pushLostEdit()
+	bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+
+	require.Contains(t, bob.runCausal("status"), "their content was not downloaded: "+crate)
+	require.Contains(t, bob.expectRefusal(exitRefused, "download"), "the server lacks: 1")
+}
+
+func TestKnownIssuePullOfAPartialCloneSucceedsWithAPlaceholder(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.pushLostEdit()
+
+	bob.runWronglyAccepted("pull")
+
+	require.True(t, strings.HasPrefix(bob.ReadFile(crate), pointerPrefix))
+}
+
+func TestConcurrentFirstCommandsRunOneSetup(t *testing.T) {
+	bob := newStudio(t).joinWithDefaults()
+
+	output := bob.Run("sh", "-c", "for index in 1 2 3 4; do git causal locks 2>&1 & done; wait")
+
+	require.NotContains(t, output, "could not be set up")
+	require.Equal(t, 1, strings.Count(output, "now set up"))
+}
+
+func TestFirstSetupThatFailsHalfwayIsRepeatedByTheNextCommand(t *testing.T) {
+	bob := newStudio(t).joinWithDefaults()
+	hookPath := bob.GetPath(".git/hooks/post-index-change")
+	require.NoError(t, os.MkdirAll(hookPath, 0o777))
+	require.Contains(t, bob.runCausal("locks"), "could not be set up")
+	require.NoError(t, os.Remove(hookPath))
+
+	require.Contains(t, bob.runCausal("locks"), "now set up")
+
+	require.FileExists(t, hookPath)
+}
