@@ -17,6 +17,9 @@ const (
 	stalledApplyTimeout = 2 * time.Second
 	stalledWriteTimeout = time.Second
 	stallPenalty        = 10 * time.Second
+	// A degraded replica recovers only after degradationDelay without slowness, so its own penalty is short. It then
+	// costs more for stallPenalty, but can lead if it alone reaches both ends of a cut link.
+	degradationPenalty = 500 * time.Millisecond
 	// A leader that has handed over for a stall costs as much as one that lacks a voter, for stallPenalty. That time
 	// doubles with each stall up to maxReturnDelay, so that recurring stalls do not move leadership back and forth.
 	// It starts anew after maxReturnDelay without a penalty.
@@ -94,8 +97,8 @@ func (c *Core) isStorageSlow() bool {
 	return c.lag.isLagging || c.now-c.lag.samples[0].learnedAt > stalledApplyTimeout
 }
 
-// recordStall starts or extends the penalties of a replica that should not lead now.
-func (c *Core) recordStall() {
+// recordStall starts or extends the penalties of a replica that should not lead for the next penalty.
+func (c *Core) recordStall(penalty time.Duration) {
 	state := &c.placement
 	if c.now > state.returnAt+maxReturnDelay {
 		state.returnDelay = 0
@@ -103,13 +106,15 @@ func (c *Core) recordStall() {
 	if c.now >= state.stalledUntil && c.isLeader() {
 		state.returnDelay = min(max(2*state.returnDelay, stallPenalty), maxReturnDelay)
 	}
-	state.stalledUntil, state.returnAt = c.now+stallPenalty, c.now+state.returnDelay
+	state.stalledUntil, state.returnAt = max(state.stalledUntil, c.now+penalty), c.now+max(state.returnDelay, stallPenalty)
 }
 
 func (c *Core) placeLeader() {
 	state := &c.placement
-	if c.isStorageSlow() || c.applier.isStateLost || c.health.degradation.Cause != "" {
-		c.recordStall()
+	if c.isStorageSlow() || c.applier.isStateLost {
+		c.recordStall(stallPenalty)
+	} else if c.health.degradation.Cause != "" {
+		c.recordStall(degradationPenalty)
 	}
 	if !c.isLeader() {
 		state.candidateID = 0

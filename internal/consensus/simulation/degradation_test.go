@@ -211,3 +211,27 @@ func TestRecurringStallsMoveLeadershipAwayAndNotBack(t *testing.T) {
 		w.requireWithin(30*time.Second, "a leads again", func() bool { return a.getStatus().Leader == "a" })
 	})
 }
+
+// Only c reaches both ends of the cut link, so it must lead although it was degraded a moment ago.
+func TestRecoveredReplicaLeadsWhenALinkOfTheLeaderIsCut(t *testing.T) {
+	t.Parallel()
+	for seed := range getTimingSeedCount() {
+		runThreeVoters(t, seed, true, func(w *world) {
+			a, c := w.getReplica("a"), w.getReplica("c")
+			w.requireWithin(10*time.Second, "a leads", func() bool { return w.getLeader() == a })
+			streams := w.startOfficeStreams()
+			c.process.handleInput(func() { c.process.core.ReportStoreProbe("git", 5*time.Second) })
+			w.requireWithin(4*time.Second, "c is degraded", c.isDegraded)
+			c.process.handleInput(func() { c.process.core.ReportStoreProbe("git", 0) })
+			w.requireWithin(4*time.Second, "c has recovered", func() bool { return !c.isDegraded() })
+			w.runFor(time.Second)
+			w.getLink("a", "b").isCut, w.getLink("b", "a").isCut = true, true
+			w.runFor(15 * time.Second)
+			for index, stream := range streams {
+				if gap := stream.getLongestGap(); stream.failureCount > 0 || gap > time.Second {
+					failRun("%d commands failed at %s, and its longest gap is %v", stream.failureCount, w.replicas[index].name, gap)
+				}
+			}
+		})
+	}
+}
