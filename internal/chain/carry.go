@@ -238,6 +238,11 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 		if revision.IsZero() || !applied.add(revision) {
 			continue
 		}
+		if _, isRecorded, err := e.Ledger.GetStanding(revision, step.scope.Name); err != nil {
+			return err
+		} else if !isRecorded {
+			e.plan.UnknownTrailers = append(e.plan.UnknownTrailers, Membership{Commit: revision, Scope: step.scope.Name})
+		}
 		keys, err := e.listReusedKeys(step.scope.Name, revision)
 		if err != nil {
 			return err

@@ -60,6 +60,9 @@ type Plan struct {
 	// ReadSet lists the files whose record, or lack of one, must be unchanged
 	// when the plan commits: all changed files except those that are carried.
 	ReadSet []FileID
+	// UnknownTrailers lists the revisions that a Causal-Carry trailer names, and that have no standing in its scope.
+	// A push that adds one to that scope must conflict with this plan, which would otherwise omit the trailer's carry.
+	UnknownTrailers []Membership
 	// TrunkChanges lists every file whose entries differ between the old and the new tip of the trunk of an
 	// existing scope. A concurrent request that stores a base link of one of them, or retracts
 	// one of its links, must conflict with this push.

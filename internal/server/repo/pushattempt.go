@@ -248,6 +248,9 @@ func (s *session) writePlan(plan *chain.Plan) {
 	for _, file := range plan.ReadSet {
 		s.getFileID(file).Record().Require(s.txn)
 	}
+	for _, unknown := range plan.UnknownTrailers {
+		s.keys.Membership(unknown.Scope, unknown.Commit).Require(s.txn)
+	}
 	for _, update := range plan.Files {
 		s.writeFileUpdate(update)
 	}
