@@ -31,7 +31,7 @@ showed that asset as modified. `download` counted a placeholder as replaced with
 - The server accepts a blob that it already has at a new LFS path, and an attribute that is added over existing files. Stock Git then shows those files as modified; `git causal` does not.
 - Only `submit` refuses a corruption. `status` does not predict it, and the server cannot see one that a stock push brings.
 - If the user removes `ident` or an encoding after a commit and skips the printed `git add --renormalize`, the converted blob is submitted. Converted line ends are noticed.
-- The cost of the new checks was not measured. A submit of a binary file starts one more process.
+- The cost of the new checks was not measured. A submit of a binary file runs `git check-attr` once more, and reads its unpushed commits and staged versions.
 
 ## Tests
 
