@@ -45,7 +45,7 @@ There was no server. The snapshots lack LFS content and files of 4 MiB or more: 
 
 Without any known format, nearly every sync would ask. With them, 4 of 5,527 did in the seven game histories. COLLADA and OBJ were added after the first run, in which
 tps-demo asked 8 times. No format was added for the demo projects, where 4.2% ask. Of those 183, 163 come from `.scn`, `.res`, `.tex` and `.vs` files.
-The ones that we inspected use FastLZ, which no `.scn`, `.res` or `.vs` file of that history does after 2017. The figures precede the last correction under "Wrong guesses".
+The ones that we inspected use FastLZ, which no `.scn`, `.res` or `.vs` file of that history does after 2017. The figures precede the stricter match of textures, which changed none for the two histories that were run again.
 
 ## What each format was checked against
 
@@ -69,12 +69,12 @@ binary GUIDs, mostly in map lookups, so that filter grew from 2^20 to 2^23 bits.
 - **A model's texture can be matched by its stem and a dot.** Every `.blend` file names the built-in `forest.exr`, and an object `Cube.001` matched `cube.png`.
   Blender now needs the exact name, and other models an image extension.
 - **The listed files are all that `--with-related` takes.** The first end-to-end test took a file that was co-changed with a related one.
+- **Only a held file has an answer to keep.** An edited file whose lock was released lost its related files when a submit of other files carried it again.
 
 ## Limits
 
 - By the rule, a referenced file that the branch modified only in other commits is not taken.
 - References that code builds, Unity's references to a directory, and Unreal's content bundles and external data layers are not followed.
-- If a carried file loses its lock, and a submit of other files then carries it again, its chosen related files are dropped.
 
 ## Tests
 

@@ -82,6 +82,24 @@ func TestChoiceOfRelatedFilesSurvivesAnotherSyncAndAnotherSubmit(t *testing.T) {
 	}
 }
 
+func TestEditedFileKeepsItsRelatedFilesAfterItsLockIsReleased(t *testing.T) {
+	studio := newStudio(t)
+	studio.submitRelatedFiles()
+	bob := studio.joinAskingAboutRelated("bob")
+	bob.runCausal("lock", "--with-related", harbor)
+	bob.WriteFile(harbor, "opaque v2")
+	bob.RunGit("lfs", "unlock", "--force", harbor)
+	bob.WriteFile(notes, seededNotes+"bob\n")
+	bob.runCausal("status")
+	bob.runCausal("submit", "-m", "Edit the notes", notes)
+	mainTip := studio.join("carol", "c").GetRevision("HEAD")
+
+	bob.runCausal("lock", harbor)
+	bob.runCausal("submit", "-m", "Edit the harbor")
+
+	studio.expectChangedPaths(mainTip, harbor, docks, addedTexture, crate)
+}
+
 func TestSyncOfTwoFilesAsksWhetherOneNeedsTheOther(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.joinAskingAboutRelated("bob")

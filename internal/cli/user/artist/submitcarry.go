@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"causal.example/causal/api"
@@ -211,7 +212,12 @@ func (s *Session) planWithheldFiles(ctx context.Context, submitted submission, r
 	if !slices.ContainsFunc(withheld, func(file carry.File) bool { return !file.IsMergeable }) {
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
 	}
-	// The records of held files keep the related files that the user has chosen.
+	// The plan keeps what the records of held files need, such as the related files that the user has chosen.
+	// An edited file needs those as well, although its lock may have been released.
+	local.isHeld = maps.Clone(local.isHeld)
+	for _, file := range withheld {
+		local.isHeld[file.GetKey()] = local.isInUse(file.GetKey())
+	}
 	plan, err := s.planReplacingCarry(ctx, local, revision, paths, RelatedOmitted)
 	if isOffline(err) { // A cut-off replica accepts a submit of mergeable files, and plans no carry.
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
