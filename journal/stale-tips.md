@@ -17,7 +17,7 @@
 | Store the served tips durably | A sync per fetch. After a restart every tip counts as served instead, which only costs placeholders |
 | Keep in memory the last served tip of each branch that has moved since, and the commits that the replica acknowledged (chosen) | A listing with a majority costs one pass over those branches |
 
-In a busy office, some client fetches almost every tip at once, so the placeholders of `lfs.skipdownloaderrors` are the main cure there. Setup now sets it in every clone.
+In a busy office, some client fetches almost every tip at once, so the placeholders of `lfs.skipdownloaderrors` are the main cure there. A full clone has it [only without a majority](independent-check-of-submits-scopes-and-resend.md).
 The batch answers 503 for the object itself, because Git LFS retries a failed download but not an error in the batch.
 
 ## The remote-tracking ref

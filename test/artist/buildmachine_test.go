@@ -22,6 +22,15 @@ func (s *studio) pushLostEdit() {
 	require.NoError(s.t, os.Remove(objectPaths[0]))
 }
 
+func TestPullOfAFullCloneFailsIfADownloadDoes(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	bob := s.joinWithDefaults()
+	require.Contains(t, bob.runCausal("status"), "now set up")
+	s.pushLostEdit()
+
+	bob.RunExpectingFailure("smudge filter lfs failed", "git", "pull")
+}
+
 func TestStatusNamesAPlaceholderAndDownloadFailsWhileItRemains(t *testing.T) {
 	s := startSingleReplicaStudio(t)
 	bob := s.joinWithClone("bob", "a")
@@ -40,6 +49,33 @@ func TestKnownIssuePullOfAPartialCloneSucceedsWithAPlaceholder(t *testing.T) {
 	bob.runWronglyAccepted("pull")
 
 	require.True(t, strings.HasPrefix(bob.ReadFile(crate), pointerPrefix))
+}
+
+func TestPullOfAFullCloneAllowsPlaceholdersOnlyWithoutAMajority(t *testing.T) {
+	office := startSlowOffice(t)
+	office.pushFile(uncopiedMap, office.content)
+	office.bob.RunGit("fetch")
+	office.cutOff()
+	office.carol.RunGit("pull")
+
+	office.reconnect()
+
+	require.Contains(t, office.carol.RunGit("pull"), "their content was not downloaded: "+uncopiedMap)
+	require.NotContains(t, office.carol.RunGit("config", "--list"), "skipdownloaderrors")
+}
+
+func TestFirstCommandKeepsAFilterThatSkipsDownloads(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithDefaults()
+	bob.RunGit("lfs", "install", "--local", "--skip-smudge")
+	require.Contains(t, bob.runCausal("status"), "now set up")
+	s.join("alice", "a").edit(crate, "crate v1")
+
+	bob.RunGit("pull")
+
+	require.True(t, strings.HasPrefix(bob.ReadFile(crate), pointerPrefix))
+	bob.runCausal("lock", crate)
+	require.Equal(t, "crate v1", bob.ReadFile(crate))
 }
 
 func TestConcurrentFirstCommandsRunOneSetup(t *testing.T) {

@@ -66,7 +66,7 @@ func (s *Session) runFirstSetup(ctx context.Context, directory string) error {
 		return err
 	}
 	// A token that a script passes in the environment must not reach the disk unasked.
-	options := SetupOptions{Credentials: s.credentials, skipsTokenStorage: os.Getenv(remote.TokenVariable) != ""}
+	options := SetupOptions{Credentials: s.credentials, skipsTokenStorage: os.Getenv(remote.TokenVariable) != "", isFirstUse: true}
 	if _, err := Setup(ctx, directory, options, s.reporter); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
@@ -54,6 +55,8 @@ type SetupOptions struct {
 
 	// skipsTokenStorage leaves the user's credential helpers unchanged.
 	skipsTokenStorage bool
+	// isFirstUse keeps a filter that skips downloads: the user has not asked for setup, and a build machine relies on that filter.
+	isFirstUse bool
 }
 
 // SetupResult is the result of Setup and Clone.
@@ -102,7 +105,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}
-	if err := installLFS(ctx, workingCopy.Git, reporter); err != nil {
+	if err := installLFS(ctx, workingCopy.Git, options.isFirstUse && workingCopy.HasSkippingFilter(), reporter); err != nil {
 		return SetupResult{}, err
 	}
 	if err := installPushHook(workingCopy, options); err != nil {
@@ -208,10 +211,8 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	if workingCopy.Config.Get("protocol.version") != "" {
 		values["protocol.version"] = []string{"2"}
 	}
-	for _, key := range []string{workcopy.PlaceholderKey, workcopy.LongPathsKey} {
-		if workingCopy.Config.Get(key) == "" {
-			values[key] = []string{"true"}
-		}
+	if workingCopy.Config.Get(workcopy.LongPathsKey) == "" {
+		values[workcopy.LongPathsKey] = []string{"true"}
 	}
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}
@@ -247,11 +248,11 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 }
 
 // installLFS configures the LFS filter and hooks. It leaves the user's own hooks, and a global hook directory, alone.
-func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error {
+func installLFS(ctx context.Context, git gitcli.Runner, skipsSmudge bool, reporter Reporter) error {
 	if git.Run(ctx, "lfs", "version") != nil {
 		return refuse(CodeUsage, "Git LFS is not installed. Get it from https://git-lfs.com, then run:  git causal setup")
 	}
-	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo"); err != nil {
+	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo", "--skip-smudge="+strconv.FormatBool(skipsSmudge)); err != nil {
 		return err
 	}
 	// It fails if the key is not set.
