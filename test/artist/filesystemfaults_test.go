@@ -47,6 +47,16 @@ func TestFileThatGitCannotExamineDoesNotCountAsUnchanged(t *testing.T) {
 	bob.expectFile(harbor, "harbor by bob")
 }
 
+func TestEmptyRecordOfUnseenVersionsBlocksNoSubmit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.WriteFile(".git/causal-unseen.1", "")
+
+	alice.edit(harbor, "harbor v1")
+
+	s.expectPushed("main", harbor, "harbor v1")
+}
+
 func TestSubmitSucceedsIfOnlyLocalStateCannotBeWrittenAfterThePush(t *testing.T) {
 	t.Parallel()
 	// gitWithFaultBeforePush replaces $BLOCKED by a directory, which no file can replace.

@@ -55,6 +55,7 @@ func TestRescueInARebaseOfAPushedBranchAdvisesAMerge(t *testing.T) {
 	refusal := bob.expectRefusal(exitLocalEdits, "rescue", town)
 
 	require.Equal(t, []string{"git causal abort && git causal merge main"}, listCures(refusal))
+	require.Equal(t, listCures(refusal), listCures(bob.runCausal("status")))
 	require.Empty(t, bob.RunGit("ls-remote", "origin", "refs/heads/rescue/*"))
 	choices := bob.RunExpectingFailure("conflicting versions", "sh", "-c", listCures(refusal)[0])
 	bob.runCure(choices)
@@ -67,7 +68,7 @@ func TestRescueInARebaseOfAPushedBranchSavesAnEditThatItsAbortWouldOverwrite(t *
 	bob := stopInRebaseOfPushedEdit(newStudio(t))
 	bob.WriteFile(town, formatScene("resolved", "8"))
 
-	bob.RunExpectingFailure("conflicting versions", "sh", "-c", "git causal rescue "+town+" && git causal abort && git causal merge main")
+	bob.RunExpectingFailure("conflicting versions", "sh", "-c", listCures(bob.runCausal("status"))[0])
 
 	require.Equal(t, formatScene("resolved", "8"), bob.readRescued(town)+"\n")
 	bob.expectFile(town, formatScene("bob", "8"))

@@ -142,10 +142,16 @@ func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult
 	if err != nil {
 		return err
 	}
+	_, rebaseCure, err := s.findRebaseCure(ctx)
+	if err != nil {
+		return err
+	}
 	for index := range result.Files {
 		file := &result.Files[index]
 		isPlainLock := file.State == StateUnlocked && file.Change != ChangeNone && s.workingCopy.Branch != ""
 		switch {
+		case file.needsRescue && rebaseCure != "":
+			file.NextCommand = rebaseCure
 		case file.needsRescue && (file.hasStaleCommit || file.Change != ChangeUncommitted):
 			file.NextCommand = abortCommand + " && " + file.NextCommand
 		case file.State != StateConflict && !isPlainLock:

@@ -59,7 +59,8 @@ func getVersion(file File) worktree.Version { return worktree.Version{Path: file
 func readUnseenVersions(path string) (unseenVersions, error) {
 	stored := unseenVersions{}
 	content, err := os.ReadFile(path)
-	if err == nil {
+	// An empty file, as a crash can leave on a file system that ignores syncs, has no record that a refusal could protect.
+	if err == nil && len(content) > 0 {
 		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&stored)
 	}
 	if ignoreAbsence(err) != nil {
