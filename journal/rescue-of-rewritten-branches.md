@@ -10,7 +10,7 @@ dropped it (K9). The advised `git push -o overwrite` skipped the client's check 
 
 ## Where it does not refuse
 
-A refusal without exceptions has dead ends, because three cures start with a rescue: a merge that meets a conflicting unpushed edit, a merge that an uncommitted edit blocks, and an abort that would
+A refusal without exceptions has dead ends, because three cures start with a rescue: a merge that meets an unpushed edit which conflicts or cannot be locked, a merge that an uncommitted edit blocks, and an abort that would
 overwrite an edited conflict. So those rescues run. The last saves the edit and leaves the conflict. The others merge the pushed commits if they can, and otherwise restore the pushed versions that do not conflict.
 A forced push that the user types after such a rescue can still drop a conflicting pushed version, as with any Git server.
 
@@ -18,7 +18,8 @@ Rejected: a cure that commits HEAD's tree on top of the last push. After a rebas
 
 `resend` still lists a forced push that the user made and the server lost, with a lease on the current tip.
 
-The first model run found that the reflog was read for a branch without a remote-tracking ref (seed 9900001).
+The first model run found that the reflog was read for a branch without a remote-tracking ref (seed 9900001). The script `rebased-move-of-a-file-that-the-trunk-deleted`
+found a dead end, because the first version looked only at the merge's plan and not at its locks.
 
 | Row | Tests |
 |---|---|

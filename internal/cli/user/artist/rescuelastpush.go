@@ -57,7 +57,8 @@ func (s *Session) findMissingPush(ctx context.Context) (oid.ID, error) {
 }
 
 // refuseRescueOfRewrittenBranch refuses to rescue the files of rescued while HEAD lacks the last push. It allows a rescue
-// that the advised merge would itself ask for: of an unpushed edit that conflicts, or of a file of uncommitted that is in its way.
+// that the advised merge would itself ask for: of an unpushed edit that conflicts or whose lock it cannot take,
+// or of a file of uncommitted that is in its way.
 func (s *Session) refuseRescueOfRewrittenBranch(ctx context.Context, rescued, uncommitted localFiles) error {
 	pushed, err := s.findMissingPush(ctx)
 	if err != nil || pushed.IsZero() {
@@ -71,6 +72,11 @@ func (s *Session) refuseRescueOfRewrittenBranch(ctx context.Context, rescued, un
 		return err
 	}
 	if err := s.buildMerge(ctx, &job); err != nil || len(job.plan.stalePaths) > 0 {
+		return err
+	}
+	needsLock := workcopy.MatchFiles(mapSlice(job.plan.locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) }))
+	reports, err := s.assessChanges(ctx)
+	if err != nil || slices.ContainsFunc(reports, func(report FileReport) bool { return report.isUnpushableEdit() && needsLock(report.Path) }) {
 		return err
 	}
 	changedPaths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, job.merged)
