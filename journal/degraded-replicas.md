@@ -66,6 +66,7 @@ errors still count as offline, because captive portals cause them.
 
 ## Wrong guesses
 
+- That a replica may be banned from leading for 10 s after its degradation. It can be the only one that reaches both ends of a cut link ([the independent check](independent-fault-check.md)).
 - "Equally slow replicas report equal numbers." Only if all of them write. In a stall of a shared disk, the replica that was writing became degraded, and the idle ones counted as fast.
   Now a replica writes while a peer reports a much higher delay. For the same reason an idle replica keeps its last duration, instead of decaying to 0.
 - The pauses of a starved follower looked like a cut link, and moved leadership between the two healthy voters. A degraded member is now left out of that comparison.

@@ -23,6 +23,8 @@ each take the remainder, so the bound is the quota times the number of replicas.
 
 Path bytes have a quota of their own, because a path of 4,096 bytes costs many times the memory of an ordinary lock.
 
+The same tally counts queue entries and refs: see [the independent check](independent-fault-check.md).
+
 ## Rate and watches
 
 Both are per replica, since they protect that replica's cores, and need no replicated write. Transfers and Git requests have no rate: a bulk edit

@@ -122,7 +122,7 @@ func (s *Service) runWithReservation(ctx context.Context, request Request, resou
 			}
 		}
 		if isReserved {
-			defer s.reservations.release(key, requested) //nolint:gocritic // The loop ends here.
+			defer s.reservations.release(key, requested)
 			request.lacksReservation = false
 			return run(request)
 		}
