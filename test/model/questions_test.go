@@ -70,26 +70,40 @@ func (c *workingCopy) runConfirmingChanges(command string, environment ...string
 		if finished.exitCode == 0 || match[1] != confirmChangesLabel {
 			continue
 		}
-		if needless := c.checkConfirmation(match[2]); needless != "" {
+		paths := parsePathspecs(match[2])
+		if needless := c.checkConfirmation(paths); needless != "" {
 			return finished, needless
 		}
 		start := regexp.MustCompile(productPattern.String() + getProductVerb(finished.failedCommand)).FindStringIndex(command)[0]
+		if accidents := slices.DeleteFunc(paths, func(path string) bool { return !c.accidentalDeletes[path] }); len(accidents) > 0 {
+			c.mustRun("git restore --staged --worktree -- " + strings.Join(accidents, " "))
+			for _, path := range accidents {
+				delete(c.accidentalDeletes, path)
+			}
+			return c.runConfirmingChanges(command[start:], environment...)
+		}
 		return c.run(match[2]+" && "+command[start:], environment...), ""
 	}
 	return finished, ""
 }
 
-// checkConfirmation returns "" if each path that command stages is in ownChanges, and is absent.
-func (c *workingCopy) checkConfirmation(command string) (needless string) {
+// parsePathspecs returns the paths of the literal pathspecs that command has, or reads from a file.
+func parsePathspecs(command string) (paths []string) {
 	if match := pathspecFilePattern.FindStringSubmatch(command); match != nil {
 		command = readOptionalFile(match[1])
 	}
-	matches := pathspecPattern.FindAllStringSubmatch(command, -1)
-	if len(matches) == 0 {
+	for _, match := range pathspecPattern.FindAllStringSubmatch(command, -1) {
+		paths = append(paths, match[1])
+	}
+	return paths
+}
+
+// checkConfirmation returns "" if each of paths is in ownChanges, and is absent.
+func (c *workingCopy) checkConfirmation(paths []string) (needless string) {
+	if len(paths) == 0 {
 		return "about an unfinished write, although no step interrupts one"
 	}
-	for _, match := range matches {
-		path := match[1]
+	for _, path := range paths {
 		digest, isOwn := c.ownChanges[path]
 		if !isOwn || digest != "" || c.state.files[path].digest != "" {
 			return "to confirm a change of " + path + " that is no delete by a user, a restore or a stock command"
@@ -102,10 +116,11 @@ func (c *workingCopy) checkConfirmation(command string) (needless string) {
 func (w *world) recordOwnChanges(actor *workingCopy, oldFiles snapshot) {
 	files, committed := actor.state.files, w.observer.readCommit(actor.state.head).files
 	if actor.ownChanges == nil {
-		actor.ownChanges = map[string]string{}
+		actor.ownChanges, actor.accidentalDeletes = map[string]string{}, set{}
 	}
 	for path := range oldFiles.listChangedPaths(files) {
 		delete(actor.ownChanges, path)
+		delete(actor.accidentalDeletes, path)
 		if files[path].digest != committed[path].digest {
 			actor.ownChanges[path] = files[path].digest
 		}
@@ -117,6 +132,9 @@ func (w *world) recordAnswers(change transition) {
 	actor, command := change.actor, change.advice.command
 	if !productPattern.MatchString(command) || restorePattern.MatchString(command) {
 		w.recordOwnChanges(actor, change.oldState.files)
+		if change.result.exitCode != 0 && strings.Contains(change.result.output, "from promisor remote") {
+			actor.accidentalDeletes.add(change.oldState.files.listChangedPaths(actor.state.files))
+		}
 	}
 	for branch, tip := range w.tips {
 		if tip != change.oldTips[branch] {

@@ -96,7 +96,9 @@ type workingCopy struct {
 	resolvedPaths set
 	// ownChanges has the digest of each uncommitted change that the user, a restore or stock Git made, by path.
 	ownChanges map[string]string
-	state      localState
+	// accidentalDeletes are those of ownChanges that a failed checkout made. The user denies having made them on purpose.
+	accidentalDeletes set
+	state             localState
 	// conflicts caches listConflicts for the index file whose content is conflictsIndex.
 	conflicts      []string
 	conflictsIndex string
