@@ -32,7 +32,11 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 			if err != nil {
 				return err
 			}
-			candidates = append(candidates, connected...)
+			redirected, err := r.listRedirectedPaths(ctx, asset)
+			if err != nil {
+				return err
+			}
+			candidates = slices.Concat(candidates, connected, redirected)
 		}
 		var otherPaths []string
 		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
@@ -94,6 +98,47 @@ func (r versionReader) listConnectedPaths(ctx context.Context, origin versionOri
 		addPaths(destinations...)
 	}
 	return paths, nil
+}
+
+// listRedirectedPaths returns the paths to which the redirectors of HEAD lead from the earlier paths of asset, if its
+// route has ended. A merge that takes another scope's move replaces one redirector with another, and stores no move.
+func (r versionReader) listRedirectedPaths(ctx context.Context, asset restoredAsset) (targets []string, _ error) {
+	if asset.route.isIntact || !evidence.CanBeRedirector(asset.path) {
+		return nil, nil
+	}
+	workingCopy := r.session.workingCopy
+	differences, err := workingCopy.Diff(ctx, r.revision, workingCopy.Head)
+	if err != nil {
+		return nil, err
+	}
+	isVisited := map[string]bool{}
+	for pending := slices.Clone(asset.route.paths); len(pending) > 0 && len(isVisited) < maxTracedSteps; pending = pending[1:] {
+		filePath := pending[0]
+		if isVisited[filePath] {
+			continue
+		}
+		isVisited[filePath] = true
+		links, err := r.listLinks(ctx, filePath)
+		if err != nil {
+			return nil, err
+		}
+		for _, link := range links {
+			if isArrival(link) {
+				pending = append(pending, link.Move.From...)
+			}
+		}
+		file, err := workingCopy.LookUpFile(workingCopy.Head, filePath)
+		if err != nil {
+			return nil, err
+		}
+		targetPackage := workingCopy.ReadRedirectorTarget(ctx, file)
+		for _, change := range differences {
+			if targetPackage != "" && evidence.NamesPath(targetPackage, filePath, change.New.Path) {
+				pending, targets = append(pending, change.New.Path), append(targets, change.New.Path)
+			}
+		}
+	}
+	return targets, nil
 }
 
 // listCommittedDestinations returns the paths to which the last change of filePath in HEAD can have moved the asset of

@@ -1,0 +1,27 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRestoreAsksAboutThePathToWhichAMergeHasRedirectedItsAsset(t *testing.T) {
+	const port, quay = "Maps/Port.umap", "Maps/Quay.umap"
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.runCausal("lock", docks)
+	revision := alice.submitFiles(map[string]string{docks: buildRedirector("/Game/Maps/Port"), port: "docks v1"})
+	alice.RunGit("switch", "release")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: buildRedirector("/Game/Maps/Quay"), quay: "docks v2"})
+	alice.RunGit("switch", "main")
+	alice.runCausal("merge", "release", "--theirs", docks, "--theirs", port, "--theirs", quay)
+	alice.runCausal("submit", "--overwrite")
+
+	question := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, port)
+
+	require.Contains(t, question, "the same asset as "+quay)
+	alice.expectChanges()
+}
