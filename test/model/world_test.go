@@ -166,7 +166,12 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 	}
 	expected := w.findExpectation(actor, advised.command)
 	var needlessQuestion string
+	accidentalDeletes := maps.Clone(actor.accidentalDeletes)
 	change.result, needlessQuestion = w.runJoiningBranch(actor, advised.command, environment...)
+	// The user has restored these files before the repeated command.
+	for path := range accidentalDeletes.subtract(actor.accidentalDeletes) {
+		change.oldState.files[path] = w.observer.readCommit(change.oldState.head).files[path]
+	}
 	w.transcript = append(w.transcript,
 		transcriptEntry{w.getStepID(), actor.name, actor.state.branch, advised.command, change.result})
 	w.tips, w.locks = w.observer.readTips(), w.observer.listLocks()
