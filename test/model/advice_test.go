@@ -32,6 +32,7 @@ var (
 	// conditionalPattern matches the label of advice that need not apply.
 	conditionalPattern     = regexp.MustCompile(`(?i)\b(if|once|admin|author)\b`)
 	advisedRevisionPattern = regexp.MustCompile(`git merge ([0-9a-f]{40})`)
+	relatedAnswerPattern   = regexp.MustCompile(` --with(out)?-related`)
 	// volatilePattern matches the parts of a message that change with time.
 	volatilePattern = regexp.MustCompile(`\d+ \w+ ago|\bnow\b|[0-9a-f]{40}`)
 	// placeholders fills in what a message leaves to the user.
@@ -125,6 +126,10 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 			return false
 		}
 		chosen := p.chooseAdvice(actor, options, state)
+		// The answer repeats the command with one more flag, so a choice to discard an edit still holds.
+		if discardLabelPattern.MatchString(goal.label) && relatedAnswerPattern.ReplaceAllString(chosen.command, "") == goal.command {
+			chosen.label += "; " + goal.label
+		}
 		isSuccess := p.followAdvice(actor, chosen)
 		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
 			return true
