@@ -48,11 +48,18 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 				otherPaths = append(otherPaths, candidate)
 			}
 		}
-		if len(otherPaths) > 0 {
+		if len(otherPaths) > 0 || options.Destination == "" && asset.isMovedFromDeletedAsset() && !isWritten(asset.route.getLastPath()) {
 			return r.explainSecondCopy(ctx, plan, asset, otherPaths, options)
 		}
 	}
 	return nil
+}
+
+// isMovedFromDeletedAsset reports a version whose move is no link, and whose source a later link has deleted or
+// replaced. It would become a new file, which no link connects to the source on the branches that still have that.
+func (a restoredAsset) isMovedFromDeletedAsset() bool {
+	isMoved := len(a.origin.sources) > 0 && !a.origin.isBaseUnknown && !a.origin.file.IsAbsent()
+	return isMoved && !a.route.isIntact && len(a.route.edits) > 0
 }
 
 // listConnectedPaths returns the paths to which moves that route has not followed can have taken the asset of origin:
@@ -232,6 +239,7 @@ func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) 
 }
 
 // explainSecondCopy offers each of otherPaths, and its own path, as the destination of asset.
+// otherPaths is empty if only other branches can have the asset.
 func (r versionReader) explainSecondCopy(
 	ctx context.Context, plan restorePlan, asset restoredAsset, otherPaths []string, options RestoreOptions,
 ) error {
@@ -248,13 +256,22 @@ func (r versionReader) explainSecondCopy(
 		subject += " would go to " + explain.FormatName(asset.path) + ", but"
 	}
 	lines := []string{subject + " may be the same asset as " + describePaths(otherPaths) + ". Nothing was restored."}
+	keepLabel, discardLabel := "Or keep both files:  ", "Or discard that work, and keep both files:  "
+	if len(otherPaths) == 0 {
+		lines = []string{
+			subject + " was moved from " + explain.FormatName(asset.origin.file.Path) + ", which has been deleted or replaced since. Nothing was restored.",
+			explain.DescribeLink(&asset.route.edits[len(asset.route.edits)-1]),
+		}
+		keepLabel = "Restore it as a new asset, and keep both files on a branch that lacks that change:  "
+		discardLabel = "To discard that work, and keep both files on a branch that lacks that change:  "
+	}
 	for _, otherPath := range otherPaths {
 		lines = append(lines, "Restore it there (asks before it replaces an edit):  "+formatCommand(otherPath, false))
 	}
 	if replaced, _, _ := describeReplacedVersions(restorePlan{asset}); len(replaced) > 0 {
-		lines = append(append(lines, replaced...), "Or discard that work, and keep both files:  "+formatCommand(asset.path, true))
+		lines = append(append(lines, replaced...), discardLabel+formatCommand(asset.path, true))
 	} else {
-		lines = append(lines, "Or keep both files:  "+formatCommand(asset.path, false))
+		lines = append(lines, keepLabel+formatCommand(asset.path, false))
 	}
 	if len(otherPaths) == 1 && !asset.origin.isBaseUnknown && slices.Contains(asset.origin.sources, otherPaths[0]) {
 		source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
