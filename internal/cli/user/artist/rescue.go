@@ -263,7 +263,11 @@ func (s *Session) rescueByRewriting(
 		if err != nil {
 			return err
 		}
-		if name != "" {
+		if name == "" {
+			continue
+		}
+		// A remote-tracking ref outlives its branch. The rescue is complete, so a failed request only omits the advice.
+		if current, _, err := s.server.GetBranch(ctx, name); err == nil && current.Tip != "" {
 			result.UnmergedBranches = append(result.UnmergedBranches, name)
 		}
 	}
