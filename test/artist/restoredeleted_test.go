@@ -42,3 +42,21 @@ func TestRestoreOfAMoveWhoseSourceWasDeletedAsksBeforeItCreatesANewAsset(t *test
 	bob.Run("sh", "-c", bob.chooseDestination(question, bay))
 	bob.expectFile(bay, "docks v0")
 }
+
+func TestRestoreToAPathAsksAboutACopyThatItsOwnSyncHasBrought(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	revision := bob.GetRevision("HEAD")
+	alice.RunGit("switch", "-c", "props")
+	alice.RunGit("push", "-u", "origin", "props")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", bay: "docks v0"})
+
+	question := bob.expectRefusal(exitRefused, "restore", revision, docks, "--to", docks)
+
+	require.Contains(t, question, "the same asset as "+bay)
+	bob.expectChanges()
+	bob.Run("sh", "-c", bob.chooseDestination(question, docks))
+	bob.expectFile(docks, "docks v0")
+	bob.expectFile(bay, "docks v0")
+}

@@ -76,7 +76,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 	if err != nil {
 		return result, err
 	}
-	reader := versionReader{session: s, scope: branch.Scope}
+	reader := versionReader{session: s, scope: branch.Scope, initialHead: s.workingCopy.Head}
 	revisionName, err := s.expandLoggedRevision(ctx, branch.Scope, options)
 	if err != nil {
 		return result, err

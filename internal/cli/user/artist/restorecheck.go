@@ -16,7 +16,7 @@ import (
 // asset, and chooses none: its only result is a question.
 
 // refuseSecondCopies refuses a plan that writes a version beside a file which may be the same asset.
-// options.Destination answers which file is the asset, so only a GUID counts then. isLocked reports that no further sync changes HEAD.
+// isLocked reports that no further sync changes HEAD.
 func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan, options RestoreOptions, isLocked bool) error {
 	isWritten := workcopy.MatchFiles(plan.listPaths())
 	for _, asset := range plan {
@@ -27,17 +27,11 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 		if err != nil {
 			return err
 		}
-		if options.Destination == "" {
-			connected, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
-			if err != nil {
-				return err
-			}
-			redirected, err := r.listRedirectedPaths(ctx, asset)
-			if err != nil {
-				return err
-			}
-			candidates = slices.Concat(candidates, connected, redirected)
+		connected, err := r.listUnansweredPaths(ctx, asset, options.Destination != "")
+		if err != nil {
+			return err
 		}
+		candidates = append(candidates, connected...)
 		var otherPaths []string
 		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
 			isOccupied, err := r.isOccupied(ctx, candidate, isLocked)
@@ -53,6 +47,33 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 		}
 	}
 	return nil
+}
+
+// listUnansweredPaths returns the other paths that can have asset. With hasDestination, the user has answered for
+// the files of r.initialHead, so only those count to which the command's own sync has brought an asset.
+func (r versionReader) listUnansweredPaths(ctx context.Context, asset restoredAsset, hasDestination bool) (paths []string, _ error) {
+	workingCopy := r.session.workingCopy
+	if hasDestination && workingCopy.Head == r.initialHead {
+		return nil, nil
+	}
+	connected, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
+	if err != nil {
+		return nil, err
+	}
+	redirected, err := r.listRedirectedPaths(ctx, asset)
+	if connected = append(connected, redirected...); err != nil || !hasDestination {
+		return connected, err
+	}
+	for _, filePath := range append(connected, asset.route.paths...) {
+		versions, err := workingCopy.LookUpVersions(filePath, r.initialHead, workingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		if !workingCopy.HasAsset(ctx, versions[0]) && workingCopy.HasAsset(ctx, versions[1]) {
+			paths = append(paths, filePath)
+		}
+	}
+	return paths, nil
 }
 
 // isMovedFromDeletedAsset reports a version whose move is no link, and whose source a later link has deleted or

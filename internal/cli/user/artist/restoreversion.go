@@ -20,6 +20,8 @@ type versionReader struct {
 	session  *Session
 	scope    string
 	revision oid.ID
+	// initialHead is HEAD before a restore has taken its locks.
+	initialHead oid.ID
 }
 
 // versionOrigin is the nearest ancestor of a version that is at a live link.
