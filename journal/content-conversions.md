@@ -39,6 +39,6 @@ showed that asset as modified. `download` counted a placeholder as replaced with
 |---|---|
 | N2 | `TestSubmitRefusesToConvertABinaryFileAndItsCureKeepsEveryByte`, `TestRescueSavesEveryByteOfABinaryFileThatGitWouldConvert`, `TestFindCorruptionAgreesWithGit` |
 | N9 | `TestPushOfContentThatGitLFSWouldNotWriteIsRefusedWithACure`, `TestOnlyTheLFSFilterOfThePushedTipRequiresAPointer`, `TestClonesWorkOnAHistoryWithContentThatGitLFSWouldNotWrite` |
-| N10 | `TestDownloadAndLockRefuseAPlaceholderThatGitLFSDoesNotReplace`, `TestDownloadRefusesAPlaceholderThatTheFilterSkips` |
+| N10 | `TestDownloadAndLockRefuseAPlaceholderThatGitLFSDoesNotReplace`, `TestDownloadReplacesAPlaceholderThatTheFilterSkips` |
 | N13 | `TestSaveThatChangesOnlyConvertedLineEndsIsNoEdit`, `TestCommandsWorkWithAnLFSExtension`, `TestTransferAgentIsTurnedOffForThisServer`, `TestMergeAsksWhichVersionOfAnExemptBinaryFileToKeep` |
 | K86 | `TestStockPruneAfterSetupKeepsAReplacedStagedVersionIfItCanVerifyIt` |

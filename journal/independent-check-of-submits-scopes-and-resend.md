@@ -1,6 +1,6 @@
 # An independent check of submits, scopes and resend
 
-A tester who wrote none of this code drove real `causald`, `git`, `git lfs` and `git causal` through 16 scripted scenarios, with the defaults of a new repository.
+A tester who wrote none of this code drove real `causald`, `git`, `git lfs` and `git causal` through 17 scripted scenarios, with the defaults of a new repository.
 
 ## Finds that are fixed
 
@@ -43,8 +43,9 @@ Three messages are imprecise, and lose nothing. The notice of a diverged push sa
 - Submits on both sides of a partition, to different lines of one file too.
 - Reused, renamed and colliding branch names, across two scopes.
 - Restores followed by `resend` in order, in reverse, after new work, and with branches, a scope, a tag and a deletion. Each piece of advice that was followed worked.
+- `recover --lost` from a lagging survivor, after which two users' `resend` restored the same commits.
 - Clones of the previous release, after an upgrade and after a restore.
 - A save over a placeholder was refused, and so was a copy of a placeholder whose object the server lacks.
 - The README's walkthrough, as printed.
 
-`recover` and `recover --discard-absent` were not tried.
+`recover --discard-absent` was not tried.

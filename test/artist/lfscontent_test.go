@@ -113,14 +113,14 @@ func TestDownloadAndLockRefuseAPlaceholderThatGitLFSDoesNotReplace(t *testing.T)
 	bob.expectFile(pier, "pier v1")
 }
 
-func TestDownloadRefusesAPlaceholderThatTheFilterSkips(t *testing.T) {
+func TestDownloadReplacesAPlaceholderThatTheFilterSkips(t *testing.T) {
 	s := newStudio(t)
 	bob := s.joinWithClone("bob", "a")
 	bob.RunGit("lfs", "install", "--local", "--skip-smudge")
 	s.join("alice", "a").edit(harbor, "harbor v1")
 	bob.RunGit("pull")
 
-	bob.runCure(bob.expectRefusal(exitLocalEdits, "download"))
+	bob.runCausal("download")
 
 	bob.expectFile(harbor, "harbor v1")
 }
