@@ -276,9 +276,11 @@ func (r versionReader) explainSecondCopy(
 	if asset.path != asset.version.Path {
 		subject += " would go to " + explain.FormatName(asset.path) + ", but"
 	}
-	lines := []string{subject + " may be the same asset as " + describePaths(otherPaths) + ". Nothing was restored."}
+	var lines []string
 	keepLabel, discardLabel := "Or keep both files:  ", "Or discard that work, and keep both files:  "
-	if len(otherPaths) == 0 {
+	if len(otherPaths) > 0 {
+		lines = []string{subject + " may be the same asset as " + describePaths(otherPaths) + ". Nothing was restored."}
+	} else {
 		lines = []string{
 			subject + " was moved from " + explain.FormatName(asset.origin.file.Path) + ", which has been deleted or replaced since. Nothing was restored.",
 			explain.DescribeLink(&asset.route.edits[len(asset.route.edits)-1]),
