@@ -1,11 +1,13 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
@@ -60,8 +62,8 @@ func (r versionReader) listUnansweredPaths(ctx context.Context, asset restoredAs
 	if err != nil {
 		return nil, err
 	}
-	redirected, err := r.listRedirectedPaths(ctx, asset)
-	if connected = append(connected, redirected...); err != nil || !hasDestination {
+	foreign, err := r.listForeignDestinations(ctx, asset)
+	if connected = append(connected, foreign...); err != nil || !hasDestination {
 		return connected, err
 	}
 	for _, filePath := range append(connected, asset.route.paths...) {
@@ -128,45 +130,64 @@ func (r versionReader) listConnectedPaths(ctx context.Context, origin versionOri
 	return paths, nil
 }
 
-// listRedirectedPaths returns the paths to which the redirectors of HEAD lead from the earlier paths of asset, if its
-// route has ended. A merge that takes another scope's move replaces one redirector with another, and stores no move.
-func (r versionReader) listRedirectedPaths(ctx context.Context, asset restoredAsset) (targets []string, _ error) {
-	if asset.route.isIntact || !evidence.CanBeRedirector(asset.path) {
+// listForeignDestinations returns the paths to which another scope's moves can have taken asset, and at which the
+// revision has none. A merge that takes such a move stores it in this scope as a delete or an edit, and a create.
+func (r versionReader) listForeignDestinations(ctx context.Context, asset restoredAsset) ([]string, error) {
+	if asset.route.isIntact && len(asset.route.edits) == 0 {
 		return nil, nil
 	}
-	workingCopy := r.session.workingCopy
-	differences, err := workingCopy.Diff(ctx, r.revision, workingCopy.Head)
+	list, _, err := r.session.server.ListScopes(ctx)
+	scopes := slices.DeleteFunc(list.Scopes, func(scope api.Scope) bool {
+		return scope.Name == r.scope || scope.Archived || chain.IsRescueBranch(scope.Trunk)
+	})
+	if err != nil || len(scopes) == 0 {
+		return nil, err
+	}
+	getSources := func(move *api.Move) []string { return move.From }
+	getDestinations := func(move *api.Move) []string { return move.To }
+	earlierPaths, err := r.listMovedPaths(ctx, r.scope, asset.route.paths[:1], getSources)
 	if err != nil {
 		return nil, err
 	}
-	isVisited := map[string]bool{}
-	for pending := slices.Clone(asset.route.paths); len(pending) > 0 && len(isVisited) < maxTracedSteps; pending = pending[1:] {
-		filePath := pending[0]
-		if isVisited[filePath] {
+	var destinations []string
+	for _, scope := range scopes {
+		moved, err := r.listMovedPaths(ctx, scope.Name, slices.Concat(asset.route.paths, earlierPaths), getDestinations)
+		if err != nil {
+			return nil, err
+		}
+		destinations = append(destinations, moved...)
+	}
+	laterPaths, err := r.listMovedPaths(ctx, r.scope, destinations, getDestinations)
+	destinations = slices.DeleteFunc(append(destinations, laterPaths...), func(filePath string) bool {
+		file, lookupError := r.session.workingCopy.LookUpFile(r.revision, filePath)
+		err = cmp.Or(err, lookupError)
+		return r.session.workingCopy.HasAsset(ctx, file)
+	})
+	return destinations, err
+}
+
+// listMovedPaths returns the paths that getEnds reaches from startPaths, through any number of the moves of scope.
+func (r versionReader) listMovedPaths(
+	ctx context.Context, scope string, startPaths []string, getEnds func(*api.Move) []string,
+) ([]string, error) {
+	paths, isRead := slices.Clone(startPaths), map[filekey.Key]bool{}
+	for index := 0; index < len(paths) && len(isRead) < maxTracedSteps; index++ {
+		key := filekey.FromPath(paths[index])
+		if isRead[key] {
 			continue
 		}
-		isVisited[filePath] = true
-		links, err := r.listLinks(ctx, filePath)
+		isRead[key] = true
+		fileChain, _, err := r.session.fetchChain(ctx, scope, paths[index])
 		if err != nil {
 			return nil, err
 		}
-		for _, link := range links {
-			if isArrival(link) {
-				pending = append(pending, link.Move.From...)
-			}
-		}
-		file, err := workingCopy.LookUpFile(workingCopy.Head, filePath)
-		if err != nil {
-			return nil, err
-		}
-		targetPackage := workingCopy.ReadRedirectorTarget(ctx, file)
-		for _, change := range differences {
-			if targetPackage != "" && evidence.NamesPath(targetPackage, filePath, change.New.Path) {
-				pending, targets = append(pending, change.New.Path), append(targets, change.New.Path)
+		for _, link := range fileChain.Links {
+			if link.Move != nil {
+				paths = append(paths, getEnds(link.Move)...)
 			}
 		}
 	}
-	return targets, nil
+	return paths[len(startPaths):], nil
 }
 
 // listCommittedDestinations returns the paths to which the last change of filePath in HEAD can have moved the asset of

@@ -52,16 +52,11 @@ func (c *Copy) ReadGUID(ctx context.Context, sidecar File) string {
 
 // HasAsset reports a committed file that exists and is no redirector.
 func (c *Copy) HasAsset(ctx context.Context, file File) bool {
-	return !file.IsAbsent() && c.ReadRedirectorTarget(ctx, file) == ""
-}
-
-// ReadRedirectorTarget returns the package that a committed file redirects to, or "" if it is none or cannot be read.
-func (c *Copy) ReadRedirectorTarget(ctx context.Context, file File) string {
 	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
-		return ""
+		return !file.IsAbsent()
 	}
 	target, _ := localEvidence{ctx: ctx, workingCopy: c}.ReadRedirectorTarget(file.ID)
-	return target
+	return target == ""
 }
 
 func (d Difference) toChange() chain.Change {
