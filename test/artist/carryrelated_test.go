@@ -100,6 +100,29 @@ func TestEditedFileKeepsItsRelatedFilesAfterItsLockIsReleased(t *testing.T) {
 	studio.expectChangedPaths(mainTip, harbor, docks, addedTexture, crate)
 }
 
+func TestSyncOfAMovedFileAsksAboutFilesThatChangedWithItsEarlierPaths(t *testing.T) {
+	const added, firstDestination, lastDestination = "Maps/New.umap", "Maps/Port.umap", "Maps/Quay.umap"
+	for _, source := range []string{harbor, added} {
+		t.Run(source, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, bob := studio.join("alice", "a"), studio.joinAskingAboutRelated("bob")
+			alice.RunGit("switch", "-c", "props")
+			alice.runCausal("lock", source, docks)
+			alice.submitFiles(map[string]string{source: "opaque v1", docks: buildAsset("v1")})
+			for _, move := range [][]string{{source, firstDestination}, {firstDestination, lastDestination}} {
+				alice.runCausal("lock", move[0])
+				alice.RunGit("mv", move[0], move[1])
+				alice.runCausal("submit", "-m", "Move the map")
+			}
+			alice.edit(lastDestination, "opaque v2")
+
+			refusal := bob.expectRefusal(exitBehind, "lock", "--take", lastDestination)
+
+			testcluster.RequireContainsAll(t, refusal, "cannot tell", "\n  "+docks+"\n")
+		})
+	}
+}
+
 func TestSyncOfTwoFilesAsksWhetherOneNeedsTheOther(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.joinAskingAboutRelated("bob")

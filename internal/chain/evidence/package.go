@@ -2,7 +2,11 @@ package evidence
 
 import "strconv"
 
-const nameSize = 2 * int32Size
+const (
+	nameSize = 2 * int32Size
+	// maxNameLength bounds a name in UTF-8, since each use of it can make a copy. Unreal permits 1,024 UTF-16 code units.
+	maxNameLength = 4096
+)
 
 // objectIndex is an FPackageIndex: 0 is null, n > 0 is export n-1, and n < 0 is import -n-1.
 type objectIndex int64
@@ -55,6 +59,7 @@ func parsePackage(content []byte) (*unrealPackage, bool) {
 
 func (p *unrealPackage) readNameEntry(r *reader) string {
 	text := r.readString()
+	r.hasFailed = r.hasFailed || len(text) > maxNameLength
 	r.skipIf(p.version >= versionNameHashes, int32Size)
 	return text
 }

@@ -20,6 +20,7 @@ func RefuseNonPointers(paths []string) *api.Refusal {
 	return newFileRefusal(api.CodeNotLFSPointer, paths[0], "", nil,
 		subject+" has filter=lfs in .gitattributes, but was not committed as Git LFS writes it. Nothing was changed.",
 		"Every clone would show it as modified. The program that committed it may lack Git LFS.",
+		"The next command commits the working file, so first set aside any uncommitted edit that must not be published.",
 		"Commit it through Git LFS, then push again:  git lfs install --local --skip-repo && git lfs checkout && "+
 			"git add --renormalize -- "+pathspecs+` && git commit -m "Store files with Git LFS" -- `+pathspecs)
 }

@@ -28,17 +28,22 @@ type branchReader struct {
 	workingCopy *workcopy.Copy
 	parent      oid.ID
 	commitPaths workcopy.CommitPathCache
+	// movedTo is reference.Branch.MovedTo for the files of the carry.
+	movedTo map[string][]string
 }
 
 // searchRevision returns the branch up to revision, and the result of a search of each of paths as revision has it.
 // It returns no referrer if there is nothing to find.
 func (r branchReader) searchRevision(ctx context.Context, revision oid.ID, paths []string) (reference.Branch, []reference.Referrer, error) {
-	var branch reference.Branch
+	branch := reference.Branch{MovedTo: r.movedTo}
 	var err error
 	if branch.Changes, err = r.listChanges(ctx, revision); err != nil {
 		return branch, nil, err
 	}
 	if branch.Commits, err = r.workingCopy.ListCommitPaths(ctx, revision, r.parent, r.commitPaths); err != nil {
+		return branch, nil, err
+	}
+	if branch.TransientPaths, err = r.listTransientPaths(revision, branch.Commits); err != nil {
 		return branch, nil, err
 	}
 	targets := branch.ListTargets(paths)
@@ -52,6 +57,23 @@ func (r branchReader) searchRevision(ctx context.Context, revision oid.ID, paths
 	}
 	referrers, err := r.searchFiles(ctx, index, revision, paths)
 	return branch, referrers, err
+}
+
+// listTransientPaths returns those paths of commits that neither revision nor r.parent has.
+func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([]string, error) {
+	paths := listDistinct(slices.Concat(commits...))
+	for _, commit := range []oid.ID{revision, r.parent} {
+		var absentPaths []string
+		for _, path := range paths {
+			if file, err := r.workingCopy.LookUpFile(commit, path); err != nil {
+				return nil, err
+			} else if file.IsAbsent() {
+				absentPaths = append(absentPaths, path)
+			}
+		}
+		paths = absentPaths
+	}
+	return paths, nil
 }
 
 // listChanges omits submodules, and the sidecars of directories, which addDirectorySidecars adds.

@@ -41,7 +41,7 @@ func (s *Session) planCompleteCarry(
 	ctx context.Context, local localCarries, parent oid.ID, paths []string, choice RelatedChoice, references ...api.CarryReference,
 ) (carryPlan, error) {
 	search := referenceSearch{
-		reader: branchReader{workingCopy: s.workingCopy, parent: parent, commitPaths: workcopy.CommitPathCache{}},
+		reader: branchReader{workingCopy: s.workingCopy, parent: parent, commitPaths: workcopy.CommitPathCache{}, movedTo: map[string][]string{}},
 		choice: choice, decided: map[filekey.Key]carry.File{},
 		isSearched: map[fileVersion]bool{}, isRequested: map[fileVersion]bool{},
 		referred: map[filekey.Key][]filekey.Key{}, isReferred: map[filekey.Key]bool{},
@@ -82,6 +82,7 @@ func (s *Session) planCompleteCarry(
 func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api.CarryReference, error) {
 	filesByRevision := map[string][]api.CarriedFile{}
 	for _, file := range plan.Files {
+		r.reader.movedTo[file.Link.Path] = file.Link.MovedTo
 		if version := (fileVersion{filekey.FromPath(file.Link.Path), file.Link.Revision}); !r.isSearched[version] {
 			r.isSearched[version] = true
 			filesByRevision[version.revision] = append(filesByRevision[version.revision], file)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -138,7 +139,9 @@ func (o SubmitOptions) formatCommitCommand() string {
 	}
 	paths := explain.QuotePaths(o.Paths...)
 	o.Paths = nil
-	return strings.TrimSpace(o.formatCommand() + " -m " + shellescape.Quote(o.Message) + " " + paths)
+	// Advice is translated line by line, and cmd.exe cannot quote a line break.
+	message := strings.Join(strings.FieldsFunc(o.Message, unicode.IsControl), " ")
+	return strings.TrimSpace(o.formatCommand() + " -m " + shellescape.Quote(message) + " " + paths)
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.

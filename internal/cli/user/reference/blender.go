@@ -16,8 +16,9 @@ const (
 	zstdSignature  = "\x28\xb5\x2f\xfd"
 )
 
-// sequencePattern matches the path of an animation frame, a simulation cache or a texture tile.
-var sequencePattern = regexp.MustCompile(`(?i)(?:[0-9]{3}|[0-9]{6}_[0-9]{2}|u[0-9]+_v[0-9]+)\.(?:png|jpe?g|tga|tiff?|exr|hdr|bmp|dpx|vdb|abc|bphys|bobj\.gz|uni)$`)
+// sequencePattern matches the path of an animation frame, a simulation cache or a texture tile. It includes the short
+// numbers whose prefix is too short for a wordMatcher.
+var sequencePattern = regexp.MustCompile(`(?i)(?:[0-9]{3}|(?:^|/)[^/]?[0-9]+|[0-9]{6}_[0-9]{2}|u[0-9]+_v[0-9]+)\.(?:png|jpe?g|tga|tiff?|exr|hdr|bmp|dpx|vdb|abc|bphys|bobj\.gz|uni)$`)
 
 func isBlend(file asset) bool {
 	return file.extension == ".blend" && hasAnyPrefix(file.header, blendSignature, gzipSignature, zstdSignature)
@@ -52,6 +53,6 @@ func (i *Index) searchDecompressedBlend(file asset, decompressed io.Reader) Resu
 		file.content = content
 		return i.searchUnknownFormat(file)
 	}
-	paths := i.getFileNames().findPaths(content)
-	return Result{Paths: paths, IsComplete: source.err == nil && !i.hasSequence}
+	result := findFileNames(i.getFileNames(), content)
+	return Result{Paths: result.Paths, IsComplete: result.IsComplete && source.err == nil && !i.hasSequence}
 }

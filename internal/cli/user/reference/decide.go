@@ -32,6 +32,10 @@ type Branch struct {
 	Changes []Change
 	// Commits has the paths that each of its commits has changed.
 	Commits [][]string
+	// MovedTo has, by path, the current paths of a file that a stored move took from there.
+	MovedTo map[string][]string
+	// TransientPaths are those that the branch has added and removed again. A carry has no stored move of them.
+	TransientPaths []string
 }
 
 // Referrer is a carried file and the result of its search.
@@ -67,16 +71,63 @@ func (b Branch) ListTargets(referrerPaths []string) (targets []string) {
 	return targets
 }
 
-// groupCommits returns, by getGroupKey, the ascending indexes of the commits that change a file or its sidecars.
+// groupCommits returns, by getGroupKey, the ascending indexes of the commits that change a file or its sidecars,
+// also at a path that the file was moved from.
 func (b Branch) groupCommits() map[filekey.Key][]int {
-	commitsByGroup := map[filekey.Key][]int{}
+	commitsByGroup, destinations := map[filekey.Key][]int{}, map[filekey.Key][]string{}
+	for source, paths := range b.MovedTo {
+		destinations[getGroupKey(source)] = append(destinations[getGroupKey(source)], paths...)
+	}
 	for commit, paths := range b.Commits {
 		for _, changedPath := range paths {
 			group := getGroupKey(changedPath)
 			commitsByGroup[group] = append(commitsByGroup[group], commit)
+			for _, destination := range destinations[group] {
+				commitsByGroup[getGroupKey(destination)] = append(commitsByGroup[getGroupKey(destination)], commit)
+			}
 		}
 	}
+	b.addTransientCommits(commitsByGroup)
 	return commitsByGroup
+}
+
+// addTransientCommits gives each added file the commits of the transient paths that share a commit with it, directly
+// or through other such paths. Any of them may be an earlier path of that file.
+func (b Branch) addTransientCommits(commitsByGroup map[filekey.Key][]int) {
+	if len(b.TransientPaths) == 0 {
+		return
+	}
+	// components has one label per commit. Commits that change the same transient path have the same label.
+	components := make([]int, len(b.Commits))
+	for commit := range components {
+		components[commit] = commit
+	}
+	for _, transientPath := range b.TransientPaths {
+		commits := commitsByGroup[getGroupKey(transientPath)]
+		for _, commit := range commits {
+			oldLabel, newLabel := components[commit], components[commits[0]]
+			for index := 0; oldLabel != newLabel && index < len(components); index++ {
+				if components[index] == oldLabel {
+					components[index] = newLabel
+				}
+			}
+		}
+	}
+	commitsByLabel := map[int][]int{}
+	for commit, label := range components {
+		commitsByLabel[label] = append(commitsByLabel[label], commit)
+	}
+	for _, change := range b.Changes {
+		if change.Kind != Added || change.OwnerPath != "" {
+			continue
+		}
+		group, commits := getGroupKey(change.Path), []int(nil)
+		for _, commit := range commitsByGroup[group] {
+			commits = append(commits, commitsByLabel[components[commit]]...)
+		}
+		slices.Sort(commits)
+		commitsByGroup[group] = slices.Compact(commits)
+	}
 }
 
 // groupChanges returns, by target, the changes that a reference to it needs. The carry of an owner includes its

@@ -82,3 +82,18 @@ func TestDecideTakesReferencedCandidatesAndAsksAboutTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestDecideCountsTheCommitsOfEarlierPaths(t *testing.T) {
+	const source, middle, destination, coChanged, changedApart = "A.bin", "B.bin", "C.bin", "CoChanged.png", "Apart.png"
+	changes := []Change{{Path: destination, Kind: Added}, {Path: coChanged, Kind: Modified}, {Path: changedApart, Kind: Modified}}
+	commits := [][]string{{middle, destination}, {source, middle}, {source, coChanged}, {changedApart, "Draft.bin"}, {"Draft.bin"}}
+	for name, branch := range map[string]Branch{
+		"stored move":     {MovedTo: map[string][]string{source: {destination}}},
+		"transient paths": {TransientPaths: []string{source, middle, "Draft.bin"}},
+	} {
+		branch.Changes, branch.Commits = changes, commits
+		require.Equal(t, map[string]int{coChanged: 0}, branch.Decide([]Referrer{{Path: destination}}).Related, name)
+		known := Referrer{destination, Result{[]string{changedApart, coChanged}, true}}
+		require.Equal(t, map[string][]string{destination: {coChanged}}, branch.Decide([]Referrer{known}).Needed, name)
+	}
+}

@@ -57,14 +57,16 @@ type Index struct {
 	packagesByOwner map[filekey.Key][]string
 	// hasSequence reports a target that may be one frame or tile of a sequence.
 	hasSequence bool
+	// hasNonASCIIName reports a target whose name depends on the encoding.
+	hasNonASCIIName bool
 }
 
 // NewIndex returns the index of targets.
 func NewIndex(targets []Target) *Index {
 	i := &Index{
 		names: newWordMatcher(), guids: newWordMatcher(), binaryIDs: newBinaryMatcher(),
-		getFileNames:  sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, nil) }),
-		getModelNames: sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, sourceTextureExtensions) }),
+		getFileNames:  sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, nil, framePattern) }),
+		getModelNames: sync.OnceValue(func() *wordMatcher { return newFileNameMatcher(targets, sourceTextureExtensions, tilePattern) }),
 		pathsByKey:    map[filekey.Key][]string{}, pathsByGUID: map[string][]string{},
 		packagesByKey: map[string][]string{}, packagesByOwner: map[filekey.Key][]string{},
 	}
@@ -74,6 +76,7 @@ func NewIndex(targets []Target) *Index {
 		i.pathsByKey[key] = append(i.pathsByKey[key], target.Path)
 		i.addName(target.Path)
 		i.hasSequence = i.hasSequence || sequencePattern.MatchString(target.Path)
+		i.hasNonASCIIName = i.hasNonASCIIName || !filekey.IsASCII(path.Base(target.Path))
 		i.addPackage(target.Path)
 		for _, guid := range target.GUIDs {
 			i.pathsByGUID[guid] = append(i.pathsByGUID[guid], target.Path)
@@ -111,8 +114,8 @@ var knownFormats = []format{
 	{isGodotResource, (*Index).searchGodotResource},
 	{isCompressedGodotResource, (*Index).searchCompressedGodotResource},
 	{isFBX, (*Index).searchFileNames},
-	{isCollada, (*Index).searchFileNames},
-	{isWavefront, (*Index).searchFileNames},
+	{isCollada, (*Index).searchCollada},
+	{isWavefront, (*Index).searchTextModel},
 	{isGLTF, (*Index).searchGLTF},
 	{isBlend, (*Index).searchBlend},
 }

@@ -222,6 +222,41 @@ func TestModelRefersToTextures(t *testing.T) {
 	runSearchTests(t, append(targets, Target{Path: "Art/wall.1002.png"}), []searchTest{{"a.blend", blend, newIncomplete(rust)}})
 }
 
+func TestModelNamesATextureInAnySpellingOrIsIncomplete(t *testing.T) {
+	const ampersand, copied, accented, percent = "R&D.png", "old paint(1).png", "béton 2.png", "a%20b.png"
+	runSearchTests(t, []Target{{Path: ampersand}, {Path: copied}, {Path: accented}, {Path: percent}}, []searchTest{
+		{"a.dae", "<COLLADA>R&amp;D.png<a>old%20paint(1).png<a>béton%202.png", newComplete(ampersand, accented, copied)},
+		{"a.dae", "<COLLADA>R%26D.png<a>b&#233;ton 2.png<a>100% &", newComplete(ampersand, accented)},
+		{"a.dae", "<COLLADA>b%c3%a9ton%202.png<a>a%20b.png", newComplete(percent, accented)},
+		{"a.dae", "<COLLADA>a%2520b.png", newComplete(percent)},
+		{"a.dae", "<COLLADA>" + strings.Repeat("R&amp;E.png ", 3*headerSize) + "R&amp;D.png", newComplete(ampersand)},
+		{"a.dae", "<COLLADA>b%E9ton%202.png", newIncomplete()},
+		{"a.mtl", "newmtl a\nmap_Kd béton 2.png", newComplete(accented)},
+		{"a.mtl", "newmtl a\nmap_Kd b\xe9ton 2.png", newIncomplete()},
+	})
+	runSearchTests(t, []Target{{Path: ampersand}}, []searchTest{{"a.mtl", "newmtl \xe9\nmap_Kd R&D.png", newComplete(ampersand)}})
+}
+
+func TestModelThatNamesOneImageOfASeriesIsIncomplete(t *testing.T) {
+	const firstFrame, secondFrame, tile = "fire_01.png", "fire_02.png", "wall.1002.png"
+	runSearchTests(t, []Target{{Path: firstFrame}, {Path: secondFrame}}, []searchTest{
+		{"a.blend", "BLENDER //fire_01.png", newIncomplete(firstFrame)},
+		{"a.blend", "BLENDER //fire_01.png //fire_02.png", newComplete(firstFrame, secondFrame)},
+		{"a.blend", "BLENDER //smoke_01.png", newComplete()},
+		{"a.fbx", "; FBX fire_01.png", newComplete(firstFrame)},
+	})
+	runSearchTests(t, []Target{{Path: "Fire/2.png"}}, []searchTest{{"a.blend", "BLENDER //Fire/1.png", newIncomplete()}})
+	runSearchTests(t, []Target{{Path: tile}}, []searchTest{
+		{"a.fbx", "; FBX wall.<UDIM>.png", newIncomplete()},
+		{"a.mtl", "newmtl a\nmap_Kd wall.1001.png", newIncomplete()},
+		{"a.fbx", "; FBX floor.1001.png", newComplete()},
+	})
+}
+
+func TestUnrealPackageWithAnOverlongNameIsOfUnknownFormat(t *testing.T) {
+	runSearchTests(t, nil, []searchTest{{"a.uasset", buildPackage("/Game/" + strings.Repeat("a", 5000)), newIncomplete()}})
+}
+
 func TestMediaRefersToNothing(t *testing.T) {
 	const lamp = "Lamp.uasset"
 	runSearchTests(t, []Target{{Path: lamp}}, []searchTest{
