@@ -9,6 +9,9 @@ No scenario lost an edit, gave a group two holders, or put another user's edit o
 cherry-picks, squashes, rebases, an octopus merge, a detour through a new scope, a re-created trunk, a bare carry trailer, and the sync commits of
 the last release. Swaps, a chain of three moves, and moves in two scopes kept each asset beside its GUID.
 
+Of 24 model seeds of 50 steps from 9700000, three failed. One is in the table. In 9700010 a submit withheld a carried delete and forked an asset,
+and in 9700018 a restore copied an asset that two scopes had moved. This check fixed neither.
+
 Not covered: cut-off replicas, the web pages, real Unreal redirectors, and sparse checkouts.
 
 ## Finds
@@ -20,6 +23,7 @@ Not covered: cut-off replicas, the web pages, real Unreal redirectors, and spars
 | `restore --to` skipped the check, and gave a second file the asset's GUID | `--to` answers only which file is the asset. A repeated GUID needs `--keep-both` | `TestRestoreToAPathAsksBeforeItDuplicatesAGUID` |
 | `locks X.meta` listed nothing while the group was held, `unlock '*.meta'` did not undo `lock '*.meta'`, and `submit --land X.meta` did not choose the asset | One function decides whether a filter selects a group | `TestFiltersThatMatchASidecarSelectTheLockOfItsAsset`, `TestLandOfASidecarChoosesItsAsset` |
 | The lock of a script's or a directory's sidecar advised `*.meta lockable`, which the upgrade steps remove | No attribute is advised for a sidecar | `TestLockOfAMergeableSidecarAdvisesNoAttribute` |
+| Model seed 9700017: `merge --squash` ended with a failed assertion of Git 2.39, in the search for renamed directories | That search merges the renaming side with the merge base plus its probes, which has no renames | The model's script `squash-of-directories-that-both-sides-renamed` |
 | The refusal of a stock merge of a sidecar edit without a link says that it discards an edit, although the trunk made none | Not fixed. The advised choice works | `TestKnownIssueMergeOfASidecarEditWithoutALinkIsCalledADiscard` |
 
 For the first find, the plan chose a branch by the head of one file, while the grant needed the heads of all. Choosing by the whole group is not

@@ -36,7 +36,7 @@ func (c *Copy) ListRelocations(ctx context.Context, ours, theirs oid.ID) (reloca
 			return nil, err
 		}
 		directories := slices.Sorted(maps.Keys(pathsByDirectory))
-		destinations, err := c.findRenamedDirectories(ctx, sides[0], sides[1], directories)
+		destinations, err := c.findRenamedDirectories(ctx, base, sides[1], directories)
 		if err != nil {
 			return nil, err
 		}
@@ -91,11 +91,12 @@ func (c *Copy) hasDirectory(commit oid.ID, directory string) (bool, error) {
 
 // findRenamedDirectories maps those of directories that Git finds renamed by remover to their new paths, or to "" if there
 // are several. Git examines only a directory that directly gains a file, and so misses a new subdirectory. Each therefore gets a probe.
-func (c *Copy) findRenamedDirectories(ctx context.Context, adder, remover oid.ID, directories []string) (map[string]string, error) {
+// The probed side is a child of base with only the probes, because Git 2.39 can fail an assertion if both sides have renames.
+func (c *Copy) findRenamedDirectories(ctx context.Context, base, remover oid.ID, directories []string) (map[string]string, error) {
 	if len(directories) == 0 {
 		return nil, nil
 	}
-	commit, readError := c.ReadCommit(adder)
+	commit, readError := c.ReadCommit(base)
 	blobs, writeError := c.writeObjects(ctx, object.TypeBlob, []byte(probeName))
 	if err := cmp.Or(readError, writeError); err != nil {
 		return nil, err
@@ -105,9 +106,10 @@ func (c *Copy) findRenamedDirectories(ctx context.Context, adder, remover oid.ID
 		probes[index] = File{Path: path.Join(directory, probeName), Mode: object.ModeFile, ID: blobs[0]}
 	}
 	tree, err := c.ReplaceFiles(ctx, commit.Tree, probes)
-	if err == nil {
-		adder, err = c.copyUnsigned(ctx, commit, tree, adder)
+	if err != nil {
+		return nil, err
 	}
+	adder, err := c.copyUnsigned(ctx, commit, tree, base)
 	if err != nil {
 		return nil, err
 	}
