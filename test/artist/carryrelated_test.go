@@ -14,9 +14,9 @@ const (
 	unityHeader  = "%YAML 1.1\n%TAG !u! tag:unity3d.com,2011:\n"
 )
 
-// joinAskingAboutRelated is joinWithClone with the product's default, which the tests' configuration replaces.
-func (s *studio) joinAskingAboutRelated(user string) artist {
-	joined := s.joinWithClone(user, "b")
+// joinBobAskingAboutRelated is joinWithClone with the product's default, which the tests' configuration replaces.
+func (s *studio) joinBobAskingAboutRelated() artist {
+	joined := s.joinWithClone("bob", "b")
 	joined.RunGit("config", "--global", "--unset", "causal.related")
 	return joined
 }
@@ -40,7 +40,7 @@ func TestSyncOfAnUnknownFormatAsksAboutRelatedFiles(t *testing.T) {
 		t.Run([]string{"with", "without"}[index], func(t *testing.T) {
 			studio := newStudio(t)
 			mainTip := studio.submitRelatedFiles()
-			bob := studio.joinAskingAboutRelated("bob")
+			bob := studio.joinBobAskingAboutRelated()
 
 			refusal := bob.expectRefusal(exitBehind, "lock", "--sync", harbor)
 
@@ -64,7 +64,7 @@ func TestChoiceOfRelatedFilesSurvivesAnotherSyncAndAnotherSubmit(t *testing.T) {
 		t.Run(flag, func(t *testing.T) {
 			studio := newStudio(t)
 			studio.submitRelatedFiles()
-			bob := studio.joinAskingAboutRelated("bob")
+			bob := studio.joinBobAskingAboutRelated()
 			carol := studio.join("carol", "c")
 			carol.submitFiles(map[string]string{pier: "pier v0"})
 			bob.runCausal("lock", flag, harbor)
@@ -85,7 +85,7 @@ func TestChoiceOfRelatedFilesSurvivesAnotherSyncAndAnotherSubmit(t *testing.T) {
 func TestEditedFileKeepsItsRelatedFilesAfterItsLockIsReleased(t *testing.T) {
 	studio := newStudio(t)
 	studio.submitRelatedFiles()
-	bob := studio.joinAskingAboutRelated("bob")
+	bob := studio.joinBobAskingAboutRelated()
 	bob.runCausal("lock", "--with-related", harbor)
 	bob.WriteFile(harbor, "opaque v2")
 	bob.RunGit("lfs", "unlock", "--force", harbor)
@@ -125,7 +125,7 @@ func TestSyncOfAMovedFileAsksAboutFilesThatChangedWithItsEarlierPaths(t *testing
 
 func TestSyncOfTwoFilesAsksWhetherOneNeedsTheOther(t *testing.T) {
 	studio := newStudio(t)
-	alice, bob := studio.join("alice", "a"), studio.joinAskingAboutRelated("bob")
+	alice, bob := studio.join("alice", "a"), studio.joinBobAskingAboutRelated()
 	mainTip := bob.GetRevision("HEAD")
 	alice.RunGit("switch", "-c", "props")
 	alice.runCausal("lock", harbor, docks)
@@ -143,7 +143,7 @@ func TestCarryOfAMapTakesItsExternalActorsAndCoChangedReferences(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	mainTip := alice.submitFiles(map[string]string{deleted: buildAsset("old actor"), lamp: buildAsset("lamp v0")})
-	bob := studio.joinAskingAboutRelated("bob")
+	bob := studio.joinBobAskingAboutRelated()
 	alice.RunGit("switch", "-c", "props")
 	alice.edit(crate, buildAsset("crate v1"))
 	alice.runCausal("lock", harbor, lamp, deleted)
@@ -172,7 +172,7 @@ func TestCarryFollowsABinaryGUIDAndAChangedSidecar(t *testing.T) {
 		".gitattributes": alice.ReadFile(".gitattributes") + "*.unity lockable\n",
 		scene:            unityHeader, sprites: "\x89PNG\r\n\x1a\n\x00", sprites + ".meta": formatMeta(spritesGUID, ""),
 	})
-	bob := studio.joinAskingAboutRelated("bob")
+	bob := studio.joinBobAskingAboutRelated()
 	alice.RunGit("switch", "-c", "bake")
 	alice.runCausal("lock", scene, sprites)
 	alice.submitFiles(map[string]string{
@@ -194,7 +194,7 @@ func TestCarryFollowsTheUIDInTheHeaderOfAGodotScene(t *testing.T) {
 	mainTip := alice.submitFiles(map[string]string{
 		".gitattributes": alice.ReadFile(".gitattributes") + "*.tscn lockable\n", level: "[gd_scene format=3]\n",
 	})
-	bob := studio.joinAskingAboutRelated("bob")
+	bob := studio.joinBobAskingAboutRelated()
 	alice.RunGit("switch", "-c", "props")
 	alice.runCausal("lock", level)
 	alice.submitFiles(map[string]string{

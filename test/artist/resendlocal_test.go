@@ -16,7 +16,8 @@ func (a artist) submitUnpushedWork(output string, paths ...string) {
 	for _, path := range paths {
 		a.runCausal("lock", path)
 	}
-	a.runCure(output[strings.Index(output, "unpushed work"):])
+	_, advice, _ := strings.Cut(output, "unpushed work")
+	a.runCure(advice)
 }
 
 func TestResendOnAMovedBranchLeavesTheSameCommitsAsUnpushedWork(t *testing.T) {

@@ -16,7 +16,7 @@ func TestLinkTreatsEachDatagramOfARunByItself(t *testing.T) {
 	frame[segmentTypeOffset] = segmentTypeUDP
 	binary.NativeEndian.PutUint16(frame[segmentBytesOffset:], segmentBytes)
 	for index := range byte(datagramCount) {
-		frame = append(frame, bytes.Repeat([]byte{index}, segmentBytes)...)
+		frame = slices.Concat(frame, bytes.Repeat([]byte{index}, segmentBytes))
 	}
 	for name, test := range map[string]struct {
 		conditions                Conditions
