@@ -105,7 +105,7 @@ func TestSyncOfAMovedFileAsksAboutFilesThatChangedWithItsEarlierPaths(t *testing
 	for _, source := range []string{harbor, added} {
 		t.Run(source, func(t *testing.T) {
 			studio := newStudio(t)
-			alice, bob := studio.join("alice", "a"), studio.joinAskingAboutRelated("bob")
+			alice, bob := studio.join("alice", "a"), studio.joinBobAskingAboutRelated()
 			alice.RunGit("switch", "-c", "props")
 			alice.runCausal("lock", source, docks)
 			alice.submitFiles(map[string]string{source: "opaque v1", docks: buildAsset("v1")})
