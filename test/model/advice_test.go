@@ -201,7 +201,8 @@ func (p *pursuit) listUntried(actor *workingCopy, options []advice, state string
 	hasBinaryConflict := actor.hasBinaryConflict()
 	return slices.DeleteFunc(slices.Clone(options), func(option advice) bool {
 		return p.attempts[state+option.refusal+option.command] || p.hasAdvisedRevision(actor, option) ||
-			(hasBinaryConflict && strings.Contains(option.label, "only text"))
+			(hasBinaryConflict && strings.Contains(option.label, "only text")) ||
+			strings.HasPrefix(option.label, "If you are not on "+actor.state.branch+",")
 	})
 }
 
