@@ -77,7 +77,8 @@ func (o *oracle) recordRestoredCopies(change transition) {
 	}
 }
 
-// recordChosenDestination accepts a duplicate at the path of --to, unless that path already had the asset.
+// recordChosenDestination accepts a duplicate at the path of --to, unless that path already had the asset
+// and the user has not chosen to keep both files.
 func (o *oracle) recordChosenDestination(change transition) {
 	match := restoreDestinationPattern.FindStringSubmatch(change.advice.command)
 	if match == nil || change.result.exitCode != 0 {
@@ -86,13 +87,16 @@ func (o *oracle) recordChosenDestination(change transition) {
 	files, path := change.actor.state.files, match[1]
 	asset := files[path].asset
 	isDuplicate := len(o.copies.groupPaths(files, asset)[o.copies.getName(files, path)]) > 1
-	// The user can also choose to keep a file that only another branch has.
+	isNew := change.oldState.files[path].asset != asset
 	if strings.Contains(change.advice.label, "keep both") {
+		// The restored file is the copy even at the destination of a retracted move, whose source the sync brings back.
+		isNew = isNew || isDuplicate
+		// The user can also choose to keep a file that only another branch has.
 		isDuplicate = isDuplicate || slices.ContainsFunc(o.world.listSnapshots(), func(other snapshot) bool {
 			return slices.ContainsFunc(other.listPaths(asset), func(otherPath string) bool { return otherPath != path })
 		})
 	}
-	if asset != "" && change.oldState.files[path].asset != asset && isDuplicate {
+	if asset != "" && isNew && isDuplicate {
 		o.copies.addCopy(files, path, o.world.getStepID())
 		// Like a copy that the user saves, it outlives a delete of its original.
 		o.consents.add(consentRecreate, asset, files[path].edits)
