@@ -102,7 +102,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 
 // Authorize returns the caller's role in a repository, or a refusal if it is
 // below minimum. Like Authenticate, it takes a read barrier only to refuse;
-// without a majority it refuses from local state.
+// without a majority it refuses from local state, but calls no repository absent.
 func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository string, minimum state.Role) (state.Role, error) {
 	var role state.Role
 	err := s.database.CheckAccess(ctx, func(view *state.View) (err error) {

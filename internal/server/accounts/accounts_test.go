@@ -233,3 +233,20 @@ func TestExpiredTokenIsDroppedOnlyAboveTheTokenLimit(t *testing.T) {
 		require.Equal(t, createdCount < accounts.MaxTokensPerUser, user.Tokens[0].ID == expired.ID, "createdCount = %d", createdCount)
 	}
 }
+
+func TestCutOffReplicaCallsNoRepositoryAbsent(t *testing.T) {
+	f := newFixture(t)
+	alice, secret := f.createAlice(api.CreateTokenRequest{})
+	_, _, err := f.follower.Authenticate(t.Context(), "alice", secret)
+	require.NoError(t, err)
+	_, err = f.leader.CreateRepository(t.Context(), f.admin, api.Repository{Name: "game"})
+	require.NoError(t, err)
+	require.NoError(t, f.leader.SetRole(t.Context(), f.admin, "game", "alice", api.RoleRead))
+
+	f.log.isCutOff = true
+	_, err = f.follower.Authorize(t.Context(), alice, "game", state.RoleRead)
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
+	f.log.isCutOff = false
+	_, err = f.follower.Authorize(t.Context(), alice, "game", state.RoleRead)
+	require.NoError(t, err)
+}
