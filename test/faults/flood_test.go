@@ -39,8 +39,13 @@ type flood struct {
 
 // startFlood returns once the flood has exceeded the quotas of locks, watches and request rate.
 func startFlood(t *testing.T, cluster *testcluster.Cluster, repository *testcluster.Repository, replicaName string) *flood {
-	_, err := cluster.NewClient(devcluster.AdminName, replicaName, "").SetQuota(t.Context(), floodUser, floodQuota)
-	require.NoError(t, err)
+	setQuota := func(quota api.Quota) {
+		testcluster.WaitUntil(t, "the quota is set", func() bool {
+			_, err := cluster.NewClient(devcluster.AdminName, replicaName, "").SetQuota(t.Context(), floodUser, quota)
+			return err == nil
+		})
+	}
+	setQuota(floodQuota)
 	ctx, cancel := context.WithCancel(t.Context())
 	f := &flood{t: t, script: repository.NewClient(floodUser, replicaName), cancel: cancel}
 	t.Cleanup(f.workers.Wait)
@@ -68,10 +73,17 @@ func startFlood(t *testing.T, cluster *testcluster.Cluster, repository *testclus
 		}
 		return err
 	})
-	testcluster.WaitUntil(t, "the flood has exceeded three quotas", func() bool {
-		return min(f.lockRefusalCount.Load(), f.watchRefusalCount.Load(), f.rateRefusalCount.Load()) > 0
-	})
+	testcluster.WaitUntil(t, "the flood has exceeded the quota of locks", func() bool { return f.lockRefusalCount.Load() > 0 })
+	testcluster.WaitUntil(t, "the flood has exceeded the quota of watches", func() bool { return f.watchRefusalCount.Load() > 0 })
+	// The workers wait for their replies, so their rate depends on the machine. Any machine exceeds one request a second.
+	setQuota(api.Quota{LockCount: floodQuota.LockCount, RequestsPerSecond: 1})
+	testcluster.WaitUntil(t, "the flood has exceeded the quota of requests", func() bool { return f.rateRefusalCount.Load() > 0 })
+	setQuota(floodQuota)
 	return f
+}
+
+func (f *flood) countRefusals() int64 {
+	return f.lockRefusalCount.Load() + f.watchRefusalCount.Load() + f.rateRefusalCount.Load()
 }
 
 func (f *flood) startWorkers(ctx context.Context, sendRequest func() error) {
@@ -151,7 +163,7 @@ func TestOtherUsersGetEveryGrantDuringAFloodOfTheLeader(t *testing.T) {
 		}
 		require.NoError(t, stream.Close())
 	}
-	refusalCount := started.rateRefusalCount.Load()
-	testcluster.WaitUntil(t, "the flood has outlasted the grants", func() bool { return started.rateRefusalCount.Load() > refusalCount })
+	refusalCount := started.countRefusals()
+	testcluster.WaitUntil(t, "the flood has outlasted the grants", func() bool { return started.countRefusals() > refusalCount })
 	started.stopAndRelease()
 }
