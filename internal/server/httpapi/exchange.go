@@ -70,6 +70,8 @@ type exchange struct {
 	writtenByteCount int
 	// countReplyBytes may be nil.
 	countReplyBytes func(byteCount float64)
+	// pacer, unless it is nil, limits the rate of a reply from bufferedReplySize bytes on.
+	pacer *pacer
 
 	// isReading and readByteCount may be loaded while another goroutine reads the body.
 	isReading     atomic.Bool
@@ -156,11 +158,15 @@ func (e *exchange) Write(data []byte) (total int, err error) {
 	e.writtenByteCount += len(data)
 	mayBlock := e.writtenByteCount >= bufferedReplySize
 	for total < len(data) && err == nil {
+		chunk := data[total:min(total+writeChunkSize, len(data))]
 		if mayBlock {
+			if err = e.pacer.waitForWrite(e.ctx, len(chunk)); err != nil {
+				break
+			}
 			_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
 		}
 		var byteCount int
-		byteCount, err = e.writer.Write(data[total:min(total+writeChunkSize, len(data))])
+		byteCount, err = e.writer.Write(chunk)
 		total += byteCount
 	}
 	if mayBlock {

@@ -16,6 +16,8 @@ import (
 
 const (
 	watchPattern = "GET " + repositoryRoot + "/watch"
+	// verifyPattern is paced but never refused, because an error would abort the push.
+	verifyPattern = "POST " + lfsRoot + "/locks/verify"
 	// burstSeconds of a user's request rate may arrive at once.
 	burstSeconds = 5
 	// quotaRefusalDelay slows a script that repeats a refused request at once. It holds only a slot of that user.
@@ -41,6 +43,7 @@ type userMeter struct {
 
 	mutex    sync.Mutex
 	requests *rate.Limiter
+	pacer    *pacer
 	// currentCount is the number of requests in the Unix second currentSecond, and previousCount that in the second before it.
 	currentSecond, currentCount, previousCount int64
 }
@@ -55,15 +58,22 @@ func (m *userMeter) advanceLocked(now time.Time) {
 	}
 }
 
-// countRequest reports whether a request is within requestsPerSecond.
-func (m *userMeter) countRequest(now time.Time, requestsPerSecond int64) bool {
+// applyRate makes requestsPerSecond the limit of countRequest, and returns the user's pacer for it.
+func (m *userMeter) applyRate(requestsPerSecond int64) *pacer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if limit := rate.Limit(requestsPerSecond); m.requests == nil || m.requests.Limit() != limit {
+		m.requests, m.pacer = rate.NewLimiter(limit, int(burstSeconds*requestsPerSecond)), newPacer(requestsPerSecond)
+	}
+	return m.pacer
+}
+
+// countRequest reports whether a request is within the rate of the last applyRate.
+func (m *userMeter) countRequest(now time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advanceLocked(now)
 	m.currentCount++
-	if limit := rate.Limit(requestsPerSecond); m.requests == nil || m.requests.Limit() != limit {
-		m.requests = rate.NewLimiter(limit, int(burstSeconds*requestsPerSecond))
-	}
 	return m.requests.AllowN(now, 1)
 }
 
@@ -84,7 +94,7 @@ func (h *Handler) getMeter(userName string) *userMeter {
 
 // handleWithinQuota handles an admitted call, unless it exceeds its user's request rate or watches.
 func (h *Handler) handleWithinQuota(call *exchange, row route) error {
-	if !meteredPatterns[row.pattern] {
+	if !meteredPatterns[row.pattern] && row.pattern != verifyPattern {
 		return h.handleOrForward(call, row)
 	}
 	var quota api.Quota
@@ -96,7 +106,8 @@ func (h *Handler) handleWithinQuota(call *exchange, row route) error {
 		return err
 	}
 	meter := h.getMeter(call.caller.Name)
-	if !meter.countRequest(time.Now(), quota.RequestsPerSecond) {
+	call.pacer = meter.applyRate(quota.RequestsPerSecond)
+	if row.pattern != verifyPattern && !meter.countRequest(time.Now()) {
 		return h.refuseOverQuota(call, quota.RequestsPerSecond, "lock requests a second", "--requests-per-second")
 	}
 	if row.pattern == watchPattern {
@@ -105,6 +116,9 @@ func (h *Handler) handleWithinQuota(call *exchange, row route) error {
 			return h.refuseOverQuota(call, quota.WatchCount, "open watches", "--watches")
 		}
 		defer meter.watchCount.Add(-1)
+	}
+	if err := call.pacer.waitForRequest(call.ctx); err != nil {
+		return err
 	}
 	return h.handleOrForward(call, row)
 }

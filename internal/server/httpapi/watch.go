@@ -156,6 +156,8 @@ func (s *eventStream) SendMessage(message *feed.Message) (err error) {
 	if err := s.call.flush(); err != nil {
 		return err
 	}
+	// The client's view is current from here on, so a delay would count against the deadline of each release.
+	s.call.pacer = nil
 	s.limitSendBuffer()
 	return nil
 }
