@@ -141,6 +141,9 @@ func (m *mixedTraffic) listStreams(ctx context.Context) []stream {
 }
 
 func (m *mixedTraffic) checkResults() {
+	if err := m.fetchEmptyReplays(m.newSession(nil, m.artists[0])); err != nil {
+		m.driver.Record.AddViolation("read the trunk's replays: %v", err)
+	}
 	for _, submission := range m.trunk.unplaced {
 		m.driver.Record.AddViolation(
 			"the submit of %s was answered with revision %s, which is not its landing on the trunk",

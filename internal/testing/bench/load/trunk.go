@@ -196,11 +196,16 @@ type trunk struct {
 	uncertainPaths map[string]bool
 	// sendTimes has the submissions that wait for an answer.
 	sendTimes map[*submission]time.Time
+	// isPlaced has the tip of each submission whose landing is on the branch.
+	isPlaced map[oid.ID]bool
+	// replaysByParent has the replays that may be empty, by their first parents.
+	replaysByParent map[oid.ID]emptyReplay
 }
 
 func newTrunk(branch *Branch) *trunk {
 	return &trunk{
 		branch: branch, lastChanges: map[string]int{}, uncertainPaths: map[string]bool{}, sendTimes: map[*submission]time.Time{},
+		isPlaced: map[oid.ID]bool{}, replaysByParent: map[oid.ID]emptyReplay{},
 	}
 }
 
@@ -271,6 +276,11 @@ func (t *trunk) acknowledge(accepted *submission) {
 	if accepted.repliedRevision != accepted.revision {
 		t.repliedTips = append(t.repliedTips, accepted.repliedRevision)
 	}
+	t.placeSubmissionsLocked()
+}
+
+func (t *trunk) placeSubmissionsLocked() {
+	t.skipEmptyReplaysLocked()
 	for index := 0; index < len(t.unplaced); index++ {
 		candidate, tip := t.unplaced[index], t.branch.GetTip()
 		if candidate.lastParent == tip.ID {
@@ -287,6 +297,8 @@ func (t *trunk) acknowledge(accepted *submission) {
 				t.lastChanges[path] = len(t.branch.listRevisions()) - 1
 			}
 		}
+		t.isPlaced[candidate.getTip().ID] = true
+		t.skipEmptyReplaysLocked()
 		t.unplaced, index = slices.Delete(t.unplaced, index, index+1), -1
 	}
 }
@@ -304,7 +316,10 @@ func (m *mixedTraffic) submit(session *Session, build func(base Commit) *submiss
 		}
 		if landed != nil {
 			m.trunk.acknowledge(landed)
-			return landed, nil
+			if m.trunk.hasUnplacedSubmissions() {
+				err = m.fetchEmptyReplays(session)
+			}
+			return landed, err
 		}
 		if next.isUncertain {
 			replayable = append(replayable, next)

@@ -85,6 +85,31 @@ func TestTrunkChecksTheMergeThatReplayedAProvisionalSubmit(t *testing.T) {
 	}
 }
 
+func TestTrunkAcceptsAReplayWithoutAReplyOnlyIfItRepeatsALandedSubmitAndChangesNothing(t *testing.T) {
+	for _, defect := range []string{"", "changes the tree", "merges an unknown submit"} {
+		model, submissions := newTestSubmissions("a", "b")
+		repeated, later := submissions[0], submissions[1]
+		landing := repeated.getTip()
+		repeated.revision = landing.ID
+		provisional := &object.Commit{Parents: []oid.ID{{7}, landing.ID}}
+		replay := describeCommit(repeated.user, 1)
+		replay.Message, replay.Tree, replay.Parents = replayMessage, landing.Tree.ID, []oid.ID{landing.ID, {8}}
+		switch defect {
+		case "changes the tree":
+			replay.Tree = repeated.base.Tree.ID
+		case "merges an unknown submit":
+			provisional.Parents[1] = oid.ID{6}
+		}
+		later.revision = later.buildLanding(Commit{oid.ID{9}, landing.Tree, replay.Committer.Time}).ID
+
+		model.acknowledge(later)
+		model.addEmptyReplays(map[oid.ID]*object.Commit{{8}: provisional, {9}: &replay})
+		model.acknowledge(repeated)
+
+		require.Equal(t, defect != "", model.hasUnplacedSubmissions(), defect)
+	}
+}
+
 // landEdit lands one edit on the tip of model.
 func landEdit(model *trunk, edit repogen.Edit) {
 	next := newSubmission(protocol.NewUser("bob", ""), model.branch.GetTip())
