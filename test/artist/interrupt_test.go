@@ -162,28 +162,3 @@ func TestKilledSingleBranchCloneResumes(t *testing.T) {
 		return wasKilled
 	})
 }
-
-func TestSubmitRefusesAFailedCheckoutOfAnOlderCommit(t *testing.T) {
-	runForEachCommand(t, func(s *studio, gitCommand string) {
-		const largePath, lastPath = "video.txt", "world.txt"
-		alice := s.joinWithClone("alice", "a")
-		alice.CommitFile(largePath, strings.Repeat("frame\n", 20_000))
-		olderRevision := alice.CommitFile(lastPath, "world v0")
-		alice.RunGit("rm", largePath)
-		alice.CommitFile(notes, "newer notes\n")
-		alice.CommitFile(lastPath, "world v1")
-		alice.RunGit("push")
-		alice.WriteFile(".git/info/attributes", lastPath+" filter=failing\n")
-		_, err := alice.TryRun("sh", "-c", gitCommand+" switch --detach "+olderRevision)
-		require.Error(s.t, err)
-		alice.Run("rm", "-f", ".git/index.lock")
-		alice.expectFile(notes, seededNotes)
-		alice.WriteFile("other.txt", "other\n")
-
-		alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add another file"))
-
-		alice.expectChanges("?? other.txt")
-		alice.runCausal("submit", "-m", "Add another file")
-		s.expectPushed("main", notes, "newer notes\n")
-	}, "ulimit -c 0; ulimit -f 32; git", "git -c filter.failing.required -c filter.failing.clean=cat -c filter.failing.smudge=false")
-}

@@ -3,6 +3,8 @@ package artist_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // The first move is a link of both scopes, and main lacks it. Completing it would copy the asset.
@@ -18,8 +20,10 @@ func TestMergeOfAnotherScopesSecondMoveMakesNoCopy(t *testing.T) {
 			bob.submitMove(movedHarbor, port)
 			alice := studio.join("alice", "a")
 
-			alice.runCure(alice.expectRefusal(exitBehind, strings.Fields(command)...))
-			alice.runCausal(strings.Fields(command)...)
+			choice := command + " --theirs " + harbor + " --theirs " + port + " --theirs " + movedHarbor
+			require.Contains(t, alice.expectRefusal(exitLocalEdits, strings.Fields(command)...), choice)
+			alice.runCure(alice.expectRefusal(exitBehind, strings.Fields(choice)...))
+			alice.runCausal(strings.Fields(choice)...)
 			alice.runCausal("submit")
 
 			studio.expectPushedPaths("main", "*.umap", docks, port)

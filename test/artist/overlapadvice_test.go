@@ -21,7 +21,7 @@ func TestOverlapAdviceLandsABranchThatWasSquashedBefore(t *testing.T) {
 			}
 			alice.edit(scenario.path, "v1")
 			bob.Run("sh", "-c", scenario.squashCommand)
-			bob.runCausal("submit")
+			bob.runCausal("submit", "--land", harbor, scenario.path)
 			published := alice.edit(scenario.path, "v2")
 
 			refusal := alice.RunExpectingFailure("also changed on branch main", "git", "push", "origin", "HEAD:refs/for/main")

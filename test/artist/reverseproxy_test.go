@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -288,7 +289,12 @@ func TestKnownIssueStockFetchWithAnAuthorizationHeaderFailsBehindAProxyWithoutFo
 
 	output, err := bob.withSettings("http.extraHeader="+formatAuthorization(s.cluster.Tokens["bob"])).TryRun("git", "lfs", "fetch")
 
-	testcluster.FailIfFixed(t, err == nil, output)
+	// From 3.8 on, Git LFS does not repeat a header that the batch reply has given it.
+	if regexp.MustCompile(`^git-lfs/3\.[0-7]\.`).MatchString(bob.RunGit("lfs", "version")) {
+		testcluster.FailIfFixed(t, err == nil, output)
+	} else {
+		require.NoError(t, err, output)
+	}
 	bob.RunGit("lfs", "fetch")
 }
 
