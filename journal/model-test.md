@@ -329,3 +329,47 @@ These failed on bd8f6af, with 120 steps.
 | 4101087 | [Fixed](bug-abort-keeps-relocated-files.md) |
 | 4101092 | [Fixed](bug-restores-revive-replaced-asset-twice.md) |
 | 4101095 | A false report of `undo-lost`. Both sides had the revert. The simulated user then put the line back on one side, by resolving a conflict of `git rebase` with both versions, and the merge keeps that. The oracle is unchanged |
+
+### Seeds from 9800000
+
+The goal was 300 unseen seeds of 120 steps after the rules of "record, prove or ask". **It was not met: 66 ran.** The machine's load average was
+100 to 500 on 32 cores, a passing seed took 200 s (86 to 701), and 3 to 16 ran at once. Seeds 9800044 to 9800055 were stopped unfinished to free
+the machine, and are not counted.
+
+| Programs and oracle | Seeds | Runs | Failed |
+|---|---|---|---|
+| 6c8c5e5c | 9800000 to 9800027 | 28 | 9800013, 9800014, 9800022 |
+| A build shortly before c1690ddd, without the fixes for 9800022 and 7101045 | 9800028 to 9800033 | 6 | |
+| c1690ddd | 9800034 to 9800040 | 7 | |
+| ae217469 | 9800041 to 9800043, 9800056 to 9800062 | 10 | 9800059 |
+| 9749c77c | 9800063 to 9800067 | 5 | |
+| 88a575f7 | 9800068 to 9800077 | 10 | 9800074 |
+
+On 88a575f7, all 162 scripts, the self-checks and the four default seeds pass.
+
+The next two tables also have the failures of earlier, shorter runs, which were replayed. Each seed that is not open passes after its change.
+
+| Seed | Fault of the product | Change |
+|---|---|---|
+| 9800013 | `restore` wrote a rescued move of an asset that was deleted since, without a question. No link connected the new file to its source, so a carry took both | It needs `--to` |
+| 9800022 | The lock of `restore --to` took a move of the asset, and the version went beside it | `--to` answers only for the files that `HEAD` had before the command |
+| 9500024, 9700018 | A merge took another scope's move, and stored a delete or an edit. `restore` read only its own scope, and wrote a second copy | It asks about the destinations of the other open scopes' moves |
+| 7101045 | `rescue` advised the merge of a deleted branch | [It asks the server](bug-rescue-advises-a-merge-of-a-deleted-branch.md) |
+| 9800074 | Open. Git's revert of a move follows the rename, and offers the redirector of a later move as that path's version. `restore` checks no redirector for copies | `open/restore-of-a-redirector-from-a-reverted-move` |
+
+The first fix for 9500024 followed the redirectors at the asset's earlier paths. Seed 9700018 had none, so the stored moves replaced that search. It costs
+one request per path and open scope, for an asset that has changed since the version; that was not measured. The new question for 9800013 panicked in
+c1690ddd, which no seed reached and its end-to-end test did.
+
+| Seed | Error of the model | Change |
+|---|---|---|
+| 9800014 (`edit-lost`) | The user chose to discard an edit, and then answered the question about related files. The oracle read only the second label | The answer keeps the choice |
+| 9800059 (`forked`) | After "keep both files" at the destination of a retracted move, the oracle took the source for the copy | The restored file is the copy |
+| 9500011 (`vanished`) | A lock's holder published a retracted delete again, and one branch had used up the consent to it | That renews the consent, as for a retracted edit |
+| 9100037 (`vanished`) | `submit` asked about the deletes of a failed offline switch, and the simulated user confirmed them | The user restores those files |
+| 9800013, replayed (`question-unneeded`) | The user unset the upstream, on advice for someone who is on another branch | The user skips that advice |
+
+The first three relax the oracle, and only their author has reviewed them. Seeds 9100050, 9100057, 9200006 and 9500019 passed on 6c8c5e5c, and 9700010 on the second
+build. They were not diagnosed, and may only have taken another path.
+
+`open/stock-commit-after-a-failed-offline-switch` remains. `git add` is how a user confirms a delete, and Git keeps no record of the failed checkout. No fix was tried.
