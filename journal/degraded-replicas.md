@@ -28,6 +28,22 @@ user's own round trips to the other office. Stock lock requests at the degraded 
 | A real `tmpfs` is filled, and then freed | No grant until a restart | Grants after 5.4 s, which include catching up on bulk locks |
 | A voter reboots, and one link comes up 4 s late | Its log is erased | It keeps its log. Its office waits 5.9 s, against 5.3 s |
 
+### On an idle machine
+
+The same cluster ran three times on 12 cores of a 32-core virtual machine, with at most 0.2% of the CPU time stolen. The build is that of [the cost of the rules](cost-of-the-rules.md).
+The faults followed each other, 10 s apart, each at the leader of the moment. Starvation put the process on one core at nice 19, beside four busy loops.
+Cells are the p50 / maximum of `git causal lock` in ms, over 11 s from 5 s after the fault began, for the runs in order. A cell has only about 3 to 6 commands, and none failed.
+
+| Fault | a | b | c | One trip + 100 ms |
+|---|---|---|---|---|
+| None | 97 / 97, 102 / 104, 99 / 100 | 100 / 102, 103 / 104, 98 / 103 | 112 / 113, 117 / 118, 113 / 114 | |
+| Syncs of 0.8 s at a | 173 / 176, 173 / 177, 171 / 172 | 173 / 173, 174 / 176, 172 / 173 | 175 / 175, 175 / 177, 172 / 174 | 240: met |
+| Syncs of 3 s at b | 119 / 133, 114 / 116, 112 / 117 | 115 / 117, 114 / 116, 112 / 115 | 116 / 125, 116 / 117, 115 / 117 | 181: met |
+| a is starved | 182 / 184, 174 / 174, 176 / 177 | 181 / **416**, 179 / 180, 177 / **2,027** | 179 / 181, 175 / 177, 173 / 176 | 240: met at p50, missed in b in two runs |
+
+Leadership moved about 2 to 4 s after each fault. The slow commands in b were not traced. A likely cause is the sequence of faults: b's clone still remembered
+b as degraded, and so tried the starved a first.
+
 ## Decisions
 
 **Slow is relative.** An absolute limit would stop a cluster whose disks are all slow. So pings carry one number, the worst delay as a percentage of

@@ -32,3 +32,36 @@ uploads thousands of objects a second, and the budget already shares cores fairl
 sends two requests a second per connection.
 
 The defaults are choices, not measurements: 250,000 locks and 40 MiB permit the largest documented request, and 1,000 requests a second is a quarter of the whole studio's peak.
+
+## Pacing
+
+The quotas alone missed the target for the other users' grants, a p99 of one trip + 30 ms: 96 ms in a and b, and 111 ms in c. The code showed two causes.
+A full bucket admitted 5,000 requests at once. And up to 256 lists and 100 initial views of all locks were copied to sockets at once, which happens outside the budget.
+
+So a user's admitted requests now start at no more than twice the quota's rate, and their long replies share 128 KiB per request of that rate, about 1 Gbit/s.
+A watch is paced only until its view is current, so pacing never delays a release. `locks/verify` is paced and never refused. Two options were rejected without a measurement:
+a smaller bucket refuses honest bursts, and a limit on concurrent lists lets one slow machine block a farm that shares its user.
+
+Three replicas had 4 cores each, `tmpfs`, and packet-level links of 66, 81 and 140 ms, on a 32-core virtual machine. One user held 210,000 locks and flooded one replica for 12 s.
+Another user in each office took 10 locks a second, so a p99 is the second slowest of about 120. Builds without and with pacing alternated, with at most 0.2% of the CPU time stolen.
+The paced runs had [another cluster](degraded-replicas.md#on-an-idle-machine) beside them, on other cores. Cells are the p99 in ms of the three runs in order.
+
+| Flood | Pacing | a | b | c | Target |
+|---|---|---|---|---|---|
+| None | Without | 72, 74, 77 | 73, 77, 77 | 90, 93, 89 | |
+| | With | 78, 73, 74 | 79, 79, 73 | 89, 91, 89 | |
+| Requests for a held file at a, on 4,000 connections | Without | 236, 270, 201 | 132, 164, 113 | 140, 158, 133 | Missed |
+| | With | 102, 151, 93 | 98, 86, 77 | 116, 95, 114 | **Missed** in 5 of 9 cells |
+| New locks at b, on 4,000 connections | Without | 81, 83, 84 | 154, 208, 130 | 92, 95, 95 | Missed in b |
+| | With | 76, 75, 77 | 83, 91, 83 | 93, 96, 92 | Met |
+| 10,000 watches at a | Without | 445, 449, 1,013 | 243, 232, 492 | 251, 242, 550 | Missed |
+| | With | 85, 79, 78 | 75, 77, 82 | 90, 94, 95 | Met |
+| Lists of all locks at a, on 2,000 connections | Without | 238, 162, 304 | 279, 122, 273 | 244, 149, 282 | Missed |
+| | With | 75, 76, 75 | 78, 76, 77 | 93, 93, 88 | Met |
+
+The p50 was 69 to 70, 70 to 72 and 85 to 86 ms in every case but one: lists without pacing raised it to 84–89, 83–84 and 96–101 ms.
+The two floods of lock requests have short replies, so they show the pacing of requests by itself. The other two show both kinds together.
+
+The remaining miss was not profiled. That flood is the first, and begins 2 s after the 210,000 locks were taken, so their aftermath may be part of it.
+
+Tests: `TestBurstOfRequestsStartsAtTwiceTheQuotasRate`, `TestLongRepliesOfOneUserShareARateAndShortOnesDoNotWait` and `TestPacedReplyEndsWithItsRequest`.
