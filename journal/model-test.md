@@ -373,3 +373,6 @@ The first three relax the oracle, and only their author has reviewed them. Seeds
 build. They were not diagnosed, and may only have taken another path.
 
 `open/stock-commit-after-a-failed-offline-switch` remains. `git add` is how a user confirms a delete, and Git keeps no record of the failed checkout. No fix was tried.
+
+**A second reading.** Someone who did not write them read the oracle's changes for seeds 9500011, 9800014 and 9800059. Each accepts only what the simulated user chose by a printed option,
+or a delete whose edits an earlier consent had covered. None was run against a faulty program.
