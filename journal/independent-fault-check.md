@@ -63,3 +63,11 @@ That left 10 s for the rejoin instead of 8.5, so it is now 23.5 s. The timeout o
 
 The flood is a fault of `TestFloodsUnderCrunch`, and of every run with `-duration`. It is not among the required faults of another test, whose seeded order would change.
 `TestOtherUsersGetEveryGrantDuringAFloodOfTheLeader` requires each of 150 grants in the flooded repository.
+
+## In CI
+
+Beside both runs of `test/artist`, at a load average near 200, replicas of `test/faults` lost their majority without a fault. Those jobs now run one at a time, after the others; the tests are unchanged.
+
+**Open.** One run of `TestCrashesAndPartitionsUnderCrunch` broke "reads and mergeable pushes continue" once. A cut-off replica's branch moved between a push's advertisement and its pack. The
+refusal said "fetch first", but had the code `no_quorum`, which `reportProvisionalPush` gives every local verdict, and the checker accepts only `ref_moved`. No fix was tried. Whether another writer or a
+newly complete tip moved the branch is unknown.
