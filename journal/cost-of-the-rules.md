@@ -62,3 +62,6 @@ A dump of the trunk showed this sequence:
 The server is right: it has answered with M and may have served it, so M must become an ancestor of the trunk. The driver now reads the trunk after an uncertain submit. It accepts such
 a commit only if it keeps the tip's tree and its submit has landed before. The test is unchanged, and passed 35 of 35 runs, in which the driver accepted 4 empty replays.
 `TestTrunkAcceptsAReplayWithoutAReplyOnlyIfItRepeatsALandedSubmitAndChangesNothing` covers both conditions.
+
+That was one cause of two. With the race detector on a busy machine the replay often comes before the repetition, which is then answered with M. The driver looked for the landing in
+the history of that answer, which lacks the replay's merge. It now looks in the trunk's history, and accepts an answer that is an ancestor of the trunk and a merge of the submit.

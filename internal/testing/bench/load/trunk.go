@@ -62,6 +62,8 @@ type submission struct {
 	// provisionalTips are the answers to provisional attempts. replayCommit is set if a replay merged one.
 	provisionalTips []oid.ID
 	replayCommit    *object.Commit
+	// landedMerges are the trunk's ancestors that have the submission through second parents, itself included.
+	landedMerges []oid.ID
 }
 
 func newSubmission(user *protocol.User, base Commit) *submission {
@@ -102,6 +104,11 @@ func (u *submission) resolveRevision(history map[oid.ID]*object.Commit) error {
 	}
 	if u.revision.IsZero() {
 		return fmt.Errorf("the repeated submit of %s was answered with revision %s, which lacks it", submitted, u.repliedRevision)
+	}
+	for id := range history {
+		if isOnSecondParentLine(history, submitted, id) {
+			u.landedMerges = append(u.landedMerges, id)
+		}
 	}
 	if landed := history[u.revision]; strings.Contains(landed.Message, replayMessage) {
 		u.replayCommit = landed
@@ -409,13 +416,15 @@ func (s *Session) sendSubmission(next *submission, office int) error {
 	if next.isUncertain = next.isUncertain || isUncertain; err != nil || !next.isUncertain {
 		return err
 	}
-	// An earlier attempt may have landed through a replay, whose commit only the history shows.
-	_, err = s.driver.Retry(office, func(office int) error {
-		history, err := s.driver.Offices[office].Endpoint.FetchCommits(s.User, next.repliedRevision, next.base.ID)
-		if err != nil {
-			return err
-		}
-		return next.resolveRevision(history)
-	})
-	return err
+	// An earlier attempt may have landed through a replay, whose commit only the trunk's history shows.
+	repliedRevision := next.repliedRevision
+	if landed, err := s.findReplayed([]*submission{next}); err != nil || landed == nil {
+		return cmp.Or(err, fmt.Errorf("the repeated submit of %s was answered with revision %s, but the trunk lacks it", next.getTip().ID, repliedRevision))
+	}
+	next.repliedRevision = repliedRevision
+	// The repetition of a replayed submit names its provisional merge, which the trunk has off its first-parent line.
+	if slices.Contains(next.landedMerges, repliedRevision) {
+		next.repliedRevision = next.revision
+	}
+	return nil
 }
