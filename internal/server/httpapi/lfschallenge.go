@@ -69,6 +69,10 @@ func (l challengeLimiter) limitChallenges(call *exchange, userName string, err e
 		return err
 	}
 	host, _, _ := net.SplitHostPort(call.request.RemoteAddr)
+	limit := getChallengeLimit(call.request.UserAgent())
+	if limit == maxAttemptCount && !call.isProxied() {
+		host = call.request.RemoteAddr // The count is exact only if the user's other processes do not reset it.
+	}
 	client := challengedClient{host, strings.Clone(userName[:min(len(userName), maxChallengedNameLength)])}
 	if api.GetCode(err) != api.CodeUnauthenticated {
 		l.counts.Invalidate(client)
@@ -82,7 +86,7 @@ func (l challengeLimiter) limitChallenges(call *exchange, userName string, err e
 	count, _ := l.counts.Compute(client, func(count int, _ bool) (int, otter.ComputeOp) {
 		return count + 1, otter.WriteOp
 	})
-	if count%getChallengeLimit(call.request.UserAgent()) != 0 {
+	if count%limit != 0 {
 		return err
 	}
 	return api.Refusef(api.CodeForbidden,
