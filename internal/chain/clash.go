@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/oid"
 )

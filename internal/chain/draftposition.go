@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/threeway"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

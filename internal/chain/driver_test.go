@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

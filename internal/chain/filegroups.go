@@ -1,6 +1,6 @@
 package chain
 
-import "causal.example/causal/internal/chain/filekey"
+import "causal.example/causal/internal/git/filekey"
 
 // fileGroups is a partition of files into those that stay together. The zero value has each file by itself.
 type fileGroups struct {

@@ -5,8 +5,8 @@ import (
 	"path"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/threeway"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // DetectStoredMoves returns the MoveMembership of each of ids, the stored links that one step appended in scope

@@ -11,8 +11,8 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/oid"
 )

@@ -3,7 +3,7 @@ package chain
 import (
 	"cmp"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // openChain reads the record of key. If it has none, or one that does not count,

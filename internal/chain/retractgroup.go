@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // A retract treats the edits of an asset and its sidecars as one sequence: a link is voided with the links that its

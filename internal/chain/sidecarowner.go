@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // listOwnerVoidLinks returns the parents' void links of the file that sidecar belongs to, if void creates or deletes

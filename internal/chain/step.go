@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -3,7 +3,7 @@ package chain
 import (
 	"fmt"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // LinkID names one link of one file in a known scope.

@@ -1,7 +1,7 @@
 package chain
 
 import (
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -1,6 +1,6 @@
 package chain
 
-import "causal.example/causal/internal/chain/filekey"
+import "causal.example/causal/internal/git/filekey"
 
 // triedClosures identifies the links whose closure equals one that an earlier trailer link computed, so that the
 // trailers of a large move take linear time.

@@ -23,8 +23,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/storage"
+	"causal.example/causal/internal/peer"
 )
 
 // MaxCommandBytes is the size limit of one command.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
-	"causal.example/causal/internal/consensus/peer/peertest"
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/peer/peertest"
 	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )

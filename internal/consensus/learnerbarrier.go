@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

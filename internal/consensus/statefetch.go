@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/storage"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/buildinfo"
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer/wan"
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"

@@ -11,7 +11,7 @@ import (
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/objectsync"

@@ -8,7 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // maxNamedItems is the number of refs, files or users that one line of a summary names.

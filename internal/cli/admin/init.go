@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/provision"
 )

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/git/filekey"
 )
 
 func (a *application) newLogCommand() *cobra.Command {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 

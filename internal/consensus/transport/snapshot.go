@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
-	"causal.example/causal/internal/consensus/peer/peertest"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/peer/peertest"
 )
 
 // snapshotHandler passes the data of each snapshot to the function.

@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/peer"
 )
 
 // chunkWaitTimeout is how long a request waits for the handler before the sender is told to repeat it.

@@ -23,8 +23,8 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus/core"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // BlobRole is the set of meanings that a file's name gives its content on any file system.

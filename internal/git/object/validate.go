@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"strconv"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/delta"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

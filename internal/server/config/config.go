@@ -18,7 +18,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 )
 

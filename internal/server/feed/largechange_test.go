@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 

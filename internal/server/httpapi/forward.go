@@ -9,8 +9,8 @@ import (
 	"net/http"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/diskspace"
 )
 

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/storage/state"
 )

@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"

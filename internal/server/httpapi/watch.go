@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/server/gzipsegment"
 )

@@ -12,8 +12,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )

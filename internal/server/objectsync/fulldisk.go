@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/diskspace"
 )
 

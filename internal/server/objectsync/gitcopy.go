@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

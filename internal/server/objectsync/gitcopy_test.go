@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer"
 )
 
 // Only a copy of b's packs brings the commit that no root reaches, and only the pull brings the one at a.

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"net/url"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/peer"
 )
 
 const pathGitObject = "/objects/v1/git/objects/"

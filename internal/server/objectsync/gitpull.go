@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"causal.example/causal/internal/budget"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 )

@@ -14,8 +14,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"

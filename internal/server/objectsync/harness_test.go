@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer/peertest"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer/peertest"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 )
 

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/blobstore/blobdelta"
 	"causal.example/causal/internal/storage/gitstore"

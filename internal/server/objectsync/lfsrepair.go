@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )

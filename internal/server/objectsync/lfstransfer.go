@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/peer"
 )
 
 // Paths on the peer port. v1 is the version of the protocol.

@@ -29,9 +29,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/memcache"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"

@@ -9,7 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/timing"

@@ -14,7 +14,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/storage/durable"
 )

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/objectsync"

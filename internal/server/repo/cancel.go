@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 

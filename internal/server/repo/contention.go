@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/state"
 )
 

@@ -9,7 +9,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )

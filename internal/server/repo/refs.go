@@ -6,7 +6,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"

@@ -10,8 +10,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/storage/state"
 )
 

@@ -2,7 +2,7 @@ package repo
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 func TestGrantConflictsWithEachConcurrentWriteInItsGroup(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/timing"
 )
 

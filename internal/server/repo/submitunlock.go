@@ -5,7 +5,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/treemerge"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )

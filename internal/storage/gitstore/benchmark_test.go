@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )

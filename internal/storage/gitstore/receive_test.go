@@ -14,8 +14,8 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/delta"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"

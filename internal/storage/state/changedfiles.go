@@ -1,6 +1,6 @@
 package state
 
-import "causal.example/causal/internal/chain/filekey"
+import "causal.example/causal/internal/git/filekey"
 
 // ListChangedFiles returns, in key order, the files of a scope whose keys start
 // with prefix and whose versions are above afterSequence. Unlike ScanChanges, it

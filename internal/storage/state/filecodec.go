@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 func getLockIDKey(lockID string) string { return joinKey(tableLockID, lockID) }

@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // viewModel is what a view must show, in plain maps.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // replayBranch submits commits on a new branch, checks the moves that the server reports for it, and lands it.

@@ -10,9 +10,9 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/reference"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // RelatedChoice says whether a carry of a file of an unknown format takes its related files: the assets that its

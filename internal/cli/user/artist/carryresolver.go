@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

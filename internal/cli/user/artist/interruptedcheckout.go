@@ -10,9 +10,9 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // maxCommandPaths is the number of paths up to which a printed command names each.

@@ -14,9 +14,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/filekey"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // releaseAgeTolerance covers the reply's way back, and the difference between the replicas' clocks.

@@ -11,8 +11,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/timing"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // getReplacementID is unique, since a merge has one api.Replacement per author and source branch.

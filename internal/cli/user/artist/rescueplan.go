@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted

@@ -10,8 +10,8 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // This file checks that a restore leaves no asset and no GUID at two paths. It lists every path that can have the

@@ -5,8 +5,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // reportUnknownLocks names those of the user's live locks that no reply to this working copy has granted.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // JoinGroups makes the files with equal groups need each other. groups is in the order of files.

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // A view file is a log of batches. A batch is a line with a JSON array of

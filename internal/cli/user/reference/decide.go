@@ -3,7 +3,7 @@ package reference
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // ChangeKind says how a file of another branch differs from the carry's parent.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"unicode/utf16"
 
 	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // minStemLength is the length from which a name counts without its extension and directory. Compressed data has

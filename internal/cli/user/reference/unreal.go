@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 const (

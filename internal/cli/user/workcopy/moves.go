@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )

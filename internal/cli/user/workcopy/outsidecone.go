@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitcli"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"

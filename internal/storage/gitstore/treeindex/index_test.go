@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/delta"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer/wan"
 	"causal.example/causal/internal/testing/netem"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer/wan"
 	"causal.example/causal/internal/testing/netem"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer/wan"
 )
 
 const (

@@ -28,7 +28,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer/wan"
 )
 
 const (

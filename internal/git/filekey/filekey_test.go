@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 func TestSpellingsOfOnePathShareAKey(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/consensus/peer"
-	"causal.example/causal/internal/consensus/peer/peertest"
-	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/peer/peertest"
+	"causal.example/causal/internal/peer/wan"
 	"causal.example/causal/internal/testing/netem"
 )
 

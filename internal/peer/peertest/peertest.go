@@ -4,7 +4,7 @@ package peertest
 import (
 	"testing"
 
-	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/peer"
 )
 
 // Cluster issues the credentials of one test cluster.

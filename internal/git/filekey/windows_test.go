@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/filekey"
 )
 
 func TestNamesThatWindowsRejectsOrAliasesAreFound(t *testing.T) {
