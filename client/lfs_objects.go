@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/hashcopy"
 )
 
 // Operation is the direction of a Git LFS batch request.
@@ -130,13 +131,14 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, destination 
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	sum, err := copyAndHash(destination, response.Body, object.Size+1)
+	hash := sha256.New()
+	_, err = hashcopy.Copy(destination, hash, response.Body, object.Size+1)
 	if _, isLocal := errors.AsType[*fs.PathError](err); isLocal {
 		return err
 	} else if err != nil {
 		return &TransportError{Cause: fmt.Errorf("LFS object %s: %w (%w)", object.OID, errIncompleteDownload, err)}
 	}
-	if digest := hex.EncodeToString(sum); digest != object.OID {
+	if digest := hex.EncodeToString(hash.Sum(nil)); digest != object.OID {
 		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, digest)
 	}
 	return nil
