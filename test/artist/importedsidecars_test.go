@@ -49,6 +49,18 @@ func editNotes(source artist) { source.CommitFile(notes, "notes") }
 
 func editMaxSize(source artist) { source.commitSettings(0, 512) }
 
+func TestStockMergeOfASidecarEditWithoutALinkIsRefusedWithACure(t *testing.T) {
+	t.Parallel()
+	s := importSidecarHistory(t, editHarborThenSettings, editNotes)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("merge", "--no-edit", "origin/props")
+
+	bob.RunExpectingFailure("by a merge that does not keep its latest version", "git", "push")
+
+	bob.runCure(bob.runCausal("merge", "--theirs", harborMeta))
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 1, 1024))
+}
+
 func TestEveryChoiceAboutASidecarThatWasEditedWithoutALockCanBeSubmitted(t *testing.T) {
 	t.Parallel()
 	for name, changes := range map[string][2]func(artist){

@@ -52,6 +52,29 @@ func TestPushOfContentThatGitLFSWouldNotWriteIsRefusedWithACure(t *testing.T) {
 	}
 }
 
+func TestCureForContentThatGitLFSWouldNotWriteCommitsNoUncommittedEdit(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"raw", "CRLF"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.runCausal("lock", harbor)
+			alice.commitUnfiltered(harbor, blobSpellings[name](alice.storeInLFS("harbor v1"), "harbor v1"))
+			alice.WriteFile(harbor, "unfinished harbor")
+			alice.WriteFile(notes, "staged notes\n")
+			alice.RunGit("add", notes)
+
+			alice.runCure(alice.RunExpectingFailure("not_lfs_pointer", "git", "push"))
+			alice.RunGit("push")
+
+			s.expectPushed("main", harbor, "harbor v1")
+			alice.expectFile(harbor, "unfinished harbor")
+			alice.expectChanges(" M "+harbor, "M  "+notes)
+			require.Empty(t, alice.RunGit("stash", "list"))
+		})
+	}
+}
+
 func TestOnlyTheLFSFilterOfThePushedTipRequiresAPointer(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
 	// Git applies neither a pattern of another letter case nor an overridden one.

@@ -77,7 +77,8 @@ func TestRestoreOfARedirectorThatAMergeRelocatedKeepsItsTarget(t *testing.T) {
 	bob.RunGit("branch", "merged")
 	bob.RunGit("reset", "--hard", "origin/main")
 
-	bob.runCausal("restore", "merged", newSign)
+	bob.RunExpectingFailure("may be the same asset as "+oldSign, "git", "causal", "restore", "merged", newSign)
+	bob.runCausal("restore", "merged", newSign, "--to", newSign, "--keep-both")
 
 	bob.expectFile(propSign, "sign v1")
 	bob.expectFile(newSign, buildRedirector("/Game/Props/Board"))

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"strings"
 
 	"causal.example/causal/api"
 )
@@ -16,11 +17,20 @@ func RefuseNonPointers(paths []string) *api.Refusal {
 		subject = fmt.Sprintf("Each of %d files, such as %s,", len(paths), subject)
 	}
 	pathspecs := QuotePathspecs(paths[:min(len(paths), maxCuredPathCount)]...)
-	// The clean filter keeps any spelling of a pointer, so "git lfs checkout" first replaces it with its content.
+	// Git converts only working files, so a stash holds any uncommitted edit meanwhile. The first conversion makes
+	// the index differ from HEAD: without that, no stash might be made, and an older one would be restored.
+	commands := []string{
+		"git lfs install --local --skip-repo",
+		"git lfs checkout", // The clean filter keeps any spelling of a pointer.
+		"git add --renormalize -- " + pathspecs,
+		"git stash push -- " + pathspecs,
+		"git add --renormalize -- " + pathspecs,
+		`git commit -m "Store files with Git LFS" -- ` + pathspecs,
+		"git restore --source=stash -- " + pathspecs,
+		"git stash drop",
+	}
 	return newFileRefusal(api.CodeNotLFSPointer, paths[0], "", nil,
 		subject+" has filter=lfs in .gitattributes, but was not committed as Git LFS writes it. Nothing was changed.",
 		"Every clone would show it as modified. The program that committed it may lack Git LFS.",
-		"The next command commits the working file, so first set aside any uncommitted edit that must not be published.",
-		"Commit it through Git LFS, then push again:  git lfs install --local --skip-repo && git lfs checkout && "+
-			"git add --renormalize -- "+pathspecs+` && git commit -m "Store files with Git LFS" -- `+pathspecs)
+		"Commit it through Git LFS, then push again:  "+strings.Join(commands, " && "))
 }

@@ -35,9 +35,9 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
-				fmt.Sprintf("%s was changed without holding its lock, by a merge that discards an edit.", name),
+				fmt.Sprintf("%s was changed without holding its lock, by a merge that does not keep its latest version.", name),
 				DescribeLink(link),
-				"Correct the merge, keeping the later edit:  git causal merge")
+				"Correct the merge:  git causal merge")
 		}
 		advice := "Lock it, then push again:  git causal lock "
 		if !utf8.ValidString(violation.Path) {

@@ -64,7 +64,7 @@ func TestSecondSubmitWithoutAPullCannotBringBackADeletedAsset(t *testing.T) {
 	}
 	alice.CommitFile(pierMap, "pier 1")
 
-	alice.RunExpectingFailure("by a merge that discards an edit", "git", "push", "origin", "HEAD:refs/for/main")
+	alice.RunExpectingFailure("by a merge that does not keep its latest version", "git", "push", "origin", "HEAD:refs/for/main")
 }
 
 func TestCutOffReplicaTakesNoEqualContentForALandedSubmit(t *testing.T) {

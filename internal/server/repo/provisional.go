@@ -34,6 +34,10 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 	if err == nil && pushID == "" {
 		pushID, err = s.journalPush(ctx, request, attempt)
 	}
+	// A pull cures this without a majority. A push in doubt keeps its cause, because it may still commit.
+	if api.GetCode(err) == api.CodeRefMoved && api.GetCode(cause) == api.CodeNoQuorum {
+		return nil, err
+	}
 	return s.reportProvisionalPush(ctx, request, pushID, err, cause)
 }
 
@@ -230,7 +234,7 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 	}
 	if command.Old != visibleTip {
 		if isFastForward, err := h.IsAncestor(visibleTip, command.New); !isFastForward || command.Old != committedTip {
-			return cmp.Or(err, refuseMovedRef(command.Ref))
+			return cmp.Or(err, h.refuseOtherOldTip(command, committedTip, visibleTip))
 		}
 	}
 	if command.Old.IsZero() {
@@ -241,6 +245,20 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 		return api.Refusef(api.CodeNoQuorum, "This push is not a fast-forward of %s.", state.GetBranchName(command.Ref))
 	}
 	return err
+}
+
+// refuseOtherOldTip refuses a command that does not start from visibleTip. The branch has moved only if it
+// has passed command.Old. Otherwise the pusher may know a newer tip than this replica, and should try another one.
+func (h *history) refuseOtherOldTip(command gitproto.Command, committedTip, visibleTip oid.ID) (err error) {
+	hasMoved := command.Old.IsZero() || command.Old == committedTip
+	if !hasMoved && !visibleTip.IsZero() {
+		hasMoved, err = h.IsAncestor(command.Old, visibleTip)
+	}
+	if err != nil || hasMoved {
+		return cmp.Or(err, refuseMovedRef(command.Ref))
+	}
+	return api.Refusef(api.CodeNoQuorum, "This push starts from commit %s, which %s does not contain at this replica.",
+		command.Old, state.GetBranchName(command.Ref))
 }
 
 // CountProvisionalPushes returns the number of pushes that await replay.

@@ -2,6 +2,7 @@ package repo_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,35 @@ func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
 	cluster.Heal()
 	cluster.WaitForReplicas("c")
 	requireChain(t, carol, harborMap)
+}
+
+func TestCutOffReplicaCallsABranchMovedOnlyIfItHasPassedTheOldTip(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+
+	bob.CommitFile(script, "bob\n")
+	carol.CommitFile(script, "carol\n")
+	// The hook runs between carol's listing of refs and her pack.
+	carol.WriteFile(".git/hooks/pre-push", fmt.Sprintf("#!/bin/sh\nHOME='%s' git -C '%s' push origin main\n", bob.Home, bob.Directory))
+	carol.Run("chmod", "+x", ".git/hooks/pre-push")
+	carol.RunExpectingFailure("(ref_moved: ", "git", "push", "origin", "main")
+
+	alice.CommitFile(script, "alice 1\n")
+	alice.RunGit("push", "origin", "main")
+	alice.CommitFile(script, "alice 2\n")
+	command := fmt.Sprintf("%s %s refs/heads/main\x00report-status", alice.GetRevision("HEAD~"), alice.GetRevision("HEAD"))
+	alice.Run("sh", "-c", "echo HEAD | git pack-objects --quiet --revs --stdout > .git/all.pack")
+	body := fmt.Sprintf("%04x%s0000%s", len(command)+4, command, alice.ReadFile(".git/all.pack"))
+	var reply strings.Builder
+	client := repository.NewClient("alice", "c")
+	require.NoError(t, client.PostGit(t.Context(), client.GetReplicaURL(), "git-receive-pack", strings.NewReader(body), func(report io.Reader) error {
+		_, err := io.Copy(&reply, report)
+		return err
+	}))
+	require.Contains(t, reply.String(), "ng refs/heads/main no_quorum: ")
 }
 
 func TestRepeatedSubmitThatHasLandedIsNotProvisional(t *testing.T) {

@@ -315,7 +315,7 @@ func TestCutOffReplicaRefusesASubmittedCarryOfADeletedFile(t *testing.T) {
 	healAndReplay(cluster, carol)
 	require.Equal(t, alice.GetRevision("HEAD")+"\trefs/heads/main", carol.RunGit("ls-remote", "--refs", "origin"))
 	require.Contains(t, output, "cannot reach a majority")
-	require.Contains(t, output, dockMap+" was changed without holding its lock, by a merge that discards an edit")
+	require.Contains(t, output, dockMap+" was changed without holding its lock, by a merge that does not keep its latest version")
 }
 
 func TestSubmitFastForwardsOnlyIfTheTipIsOnItsFirstParentLine(t *testing.T) {

@@ -22,9 +22,10 @@ import (
 func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan, options RestoreOptions, isLocked bool) error {
 	isWritten := workcopy.MatchFiles(plan.listPaths())
 	for _, asset := range plan {
-		if !r.session.workingCopy.HasAsset(ctx, asset.version) {
+		if asset.version.IsAbsent() {
 			continue
 		}
+		isRedirector := !r.session.workingCopy.HasAsset(ctx, asset.version)
 		candidates, err := r.listGUIDOwners(ctx, asset)
 		if err != nil {
 			return err
@@ -36,7 +37,12 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 		candidates = append(candidates, connected...)
 		var otherPaths []string
 		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
-			isOccupied, err := r.isOccupied(ctx, candidate, isLocked)
+			var isOccupied bool
+			if isRedirector {
+				isOccupied, err = r.hasVersion(candidate, asset.version)
+			} else {
+				isOccupied, err = r.isOccupied(ctx, candidate, isLocked)
+			}
 			if err != nil {
 				return err
 			}
@@ -44,7 +50,7 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 				otherPaths = append(otherPaths, candidate)
 			}
 		}
-		if len(otherPaths) > 0 || options.Destination == "" && asset.isMovedFromDeletedAsset() && !isWritten(asset.route.getLastPath()) {
+		if len(otherPaths) > 0 || !isRedirector && options.Destination == "" && asset.isMovedFromDeletedAsset() && !isWritten(asset.route.getLastPath()) {
 			return r.explainSecondCopy(ctx, plan, asset, otherPaths, options)
 		}
 	}
@@ -224,6 +230,12 @@ func (r versionReader) listNamesakes(ctx context.Context, filePath string) ([]st
 		return nil, err
 	}
 	return r.session.workingCopy.ListPathsNamed(ctx, path.Base(filePath))
+}
+
+// hasVersion reports whether HEAD has the content of version at filePath.
+func (r versionReader) hasVersion(filePath string, version workcopy.File) (bool, error) {
+	file, err := r.session.workingCopy.LookUpFile(r.session.workingCopy.Head, filePath)
+	return file.ID == version.ID, err
 }
 
 // isOccupied reports whether the head of filePath is an asset, or HEAD has one there that no sync will replace.
