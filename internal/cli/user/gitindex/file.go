@@ -1,0 +1,191 @@
+package gitindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/timing"
+)
+
+const lockRetryInterval = 20 * time.Millisecond
+
+// File is an index on disk. It is safe for concurrent use.
+type File struct {
+	path string
+
+	mutex sync.Mutex
+	// cached is the decoded content of the file while that has identity.
+	cached   *Index
+	identity fileIdentity
+}
+
+// fileIdentity tells versions of an index file apart. Git never modifies one in place, but the file system reuses inodes.
+type fileIdentity struct {
+	stat     Stat
+	checksum oid.ID
+}
+
+// NewFile returns the index at path, which need not exist.
+func NewFile(path string) *File { return &File{path: path} }
+
+// Read returns the current index, which is empty if the file is absent. It returns the same pointer while the file is unchanged.
+func (f *File) Read() (*Index, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	index, err := f.readUnlessCached()
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", f.path, err)
+	}
+	return index, nil
+}
+
+func (f *File) readUnlessCached() (*Index, error) {
+	file, err := os.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &Index{version: 2}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	identity := fileIdentity{stat: NewStat(info)}
+	if _, err := file.ReadAt(identity.checksum[:], max(0, info.Size()-oid.Size)); err != nil {
+		return nil, errors.Join(errInvalid, err)
+	}
+	if f.cached != nil && identity == f.identity {
+		return f.cached, nil
+	}
+	content := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, content); err != nil {
+		return nil, err
+	}
+	index, link, err := decode(content)
+	if err == nil && len(link) >= oid.Size && !oid.ID(link).IsZero() {
+		index.Entries, err = f.readSplitEntries(index.Entries, link)
+	}
+	if err != nil {
+		return nil, err
+	}
+	index.modifiedAt = identity.stat.Modified
+	f.cached, f.identity = index, identity
+	return index, nil
+}
+
+func (f *File) readSplitEntries(own []Entry, link []byte) ([]Entry, error) {
+	content, err := os.ReadFile(filepath.Join(filepath.Dir(f.path), "sharedindex."+oid.ID(link).String()))
+	if err != nil {
+		return nil, err
+	}
+	shared, _, err := decode(content)
+	if err != nil {
+		return nil, err
+	}
+	return mergeShared(own, shared.Entries, link[oid.Size:])
+}
+
+// Create writes a temporary index for Git, with only entries.
+func Create(path string, entries []Entry) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = (&Index{version: 2}).applyEdits(slices.Clone(entries)).encode(file)
+	return errors.Join(err, file.Close())
+}
+
+// Lock is Git's lock of an index. No program changes the index while it is held.
+type Lock struct {
+	// Index was read under the lock.
+	Index *Index
+
+	file *File
+	// output is the lock file, or nil once the lock is released.
+	output *os.File
+	// lockedAt is the time of the lock by the file system's clock.
+	lockedAt time.Time
+}
+
+// Lock waits for up to timeout while another program holds the lock. The caller must release the result.
+func (f *File) Lock(ctx context.Context, timeout time.Duration) (*Lock, error) {
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil; timing.Sleep(ctx, lockRetryInterval) {
+		output, err := os.OpenFile(f.path+".lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if errors.Is(err, fs.ErrExist) && time.Now().Before(deadline) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("cannot lock the index; if no Git program is running, delete the lock file: %w", err)
+		}
+		lock := &Lock{file: f, output: output}
+		info, err := output.Stat()
+		if err == nil {
+			lock.lockedAt = info.ModTime()
+			lock.Index, err = f.Read()
+		}
+		if err != nil {
+			lock.Release()
+			return nil, err
+		}
+		return lock, nil
+	}
+	return nil, ctx.Err()
+}
+
+// Release leaves the index unchanged, unless Commit has succeeded.
+func (l *Lock) Release() {
+	if l.output != nil {
+		_ = l.output.Close()
+		_ = os.Remove(l.output.Name()) // Git names a lock file that remains.
+		l.output = nil
+	}
+}
+
+// Commit replaces the file by index, which is derived from l.Index, and releases the lock if it succeeds.
+//
+// Git compares the content of a file only if its entry is not older than the index, in whole seconds. A newer index ends that
+// protection, so the size of each such entry is zeroed, which has the same effect, unless isVerified accepts it. isVerified must
+// examine the file when it is called. The new index gets the time of the lock, so that a save after that call is never older.
+func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
+	written, isCopied := *index, false
+	for position := range index.Entries {
+		entry := &index.Entries[position]
+		if entry.Stat.Size == 0 || entry.Stat.Modified.Seconds < l.Index.modifiedAt.Seconds || isVerified(*entry) {
+			continue
+		}
+		if !isCopied {
+			written.Entries, isCopied = slices.Clone(index.Entries), true
+		}
+		written.Entries[position].Stat.Size = 0
+	}
+	// core.sharedRepository gives the index its mode. Some file systems have none.
+	if existing, err := os.Stat(l.file.path); err == nil {
+		_ = l.output.Chmod(existing.Mode().Perm())
+	}
+	checksum, err := written.encode(l.output)
+	if err := errors.Join(err, l.output.Close(), os.Chtimes(l.output.Name(), time.Time{}, l.lockedAt)); err != nil {
+		return fmt.Errorf("write the index: %w", err)
+	}
+	if err := atomicfile.Rename(l.output.Name(), l.file.path); err != nil {
+		return err
+	}
+	l.output = nil
+	// Another program may already have replaced the file. Only a checksum shows that.
+	if info, err := os.Stat(l.file.path); err == nil && !checksum.IsZero() && info.ModTime().Equal(l.lockedAt) {
+		l.file.mutex.Lock()
+		defer l.file.mutex.Unlock()
+		written.modifiedAt = newTime(l.lockedAt)
+		l.file.cached, l.file.identity = &written, fileIdentity{NewStat(info), checksum}
+	}
+	return nil
+}
