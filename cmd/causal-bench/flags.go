@@ -145,6 +145,8 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.StringVar(&flags.scenario.ProfileDirectory, "profile-dir", "", "write profiles of the replicas and the driver to this directory")
 	set.DurationVar(&flags.scenario.TraceDuration, "trace", 0,
 		"with --profile-dir, also trace each replica for this long around the middle of the first burst")
+	set.BoolVar(&flags.scenario.RecordsStages, "stages", false, "divide the grants of the office farthest from the leader into stages")
+	command.MarkFlagsMutuallyExclusive("stages", "kill-leader")
 	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	return flags
 }

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/storage"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/probe"
 	"causal.example/causal/internal/timing"
 )
 
@@ -225,6 +226,12 @@ func (s *session) startTask(work func() error, finish func()) {
 	})
 }
 
+func recordEntries(kind probe.Kind, entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		probe.Add(kind, entries[len(entries)-1].GetIndex(), 0)
+	}
+}
+
 func (s *session) startWrite(record *wire.LogRecord) {
 	var staged StagedSnapshot
 	if record.IsSnapshot {
@@ -237,6 +244,8 @@ func (s *session) startWrite(record *wire.LogRecord) {
 		if observe := s.node.config.ObserveSync; observe != nil && !record.IsSnapshot {
 			defer func(start time.Time) { observe(time.Since(start)) }(time.Now())
 		}
+		recordEntries(probe.WriteStarted, record.Entries)
+		defer recordEntries(probe.WriteFinished, record.Entries)
 		return s.storage.Write(record, staged)
 	}, s.core.FinishWrite)
 }
@@ -245,7 +254,9 @@ func (s *session) startApply(task *core.ApplyTask) {
 	var batches []core.AppliedBatch
 	var snapshot Snapshot
 	s.startTask(func() (err error) {
+		recordEntries(probe.ApplyStarted, task.Entries)
 		batches, snapshot, err = s.storage.Apply(task)
+		recordEntries(probe.ApplyFinished, task.Entries)
 		return err
 	}, func() {
 		s.core.FinishApply(batches)

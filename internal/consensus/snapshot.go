@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 
+	"causal.example/causal/internal/consensus/transport"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/probe"
 	"causal.example/causal/internal/timing"
 )
 
@@ -59,8 +61,10 @@ func (s *session) cancelObsoleteTransfers() {
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) ReceiveEnvelopes(senderName string, envelopes []*wire.Envelope) {
+	decodedAt := probe.GetTime()
 	h.node.postEvent(func(s *session) {
 		for _, envelope := range envelopes {
+			transport.RecordReceipt(envelope, senderName, decodedAt)
 			s.core.Receive(senderName, envelope)
 		}
 	})

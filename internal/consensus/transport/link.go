@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/probe"
 	"causal.example/causal/internal/timing"
 )
 
@@ -77,6 +78,7 @@ func (t *Transport) Send(message core.Message) {
 		t.links[message.Destination] = l
 	}
 	l.isUsed = true
+	recordOutgoing(message.Envelope, message.Destination.Name, probe.ForwardQueued, probe.AppendQueued)
 	l.queues[message.Stream].pushEnvelope(message.Envelope)
 }
 
@@ -119,7 +121,7 @@ func (t *Transport) serveQueue(ctx context.Context, destination core.Destination
 	for {
 		stream, err := t.dialStream(ctx, destination, q.kind, &q.isStalled)
 		if err == nil {
-			err = writeQueue(stream, q)
+			err = writeQueue(stream, q, destination.Name)
 			stream.cancel(err)
 			if errors.Is(context.Cause(stream.ctx), errStalled) {
 				t.logger.Warn("reconnecting to a peer", "peer", destination.Name, "error", errStalled)
@@ -134,7 +136,7 @@ func (t *Transport) serveQueue(ctx context.Context, destination core.Destination
 }
 
 // writeQueue writes envelopes until the stream fails, joining those that wait into one write.
-func writeQueue(s *stream, q *queue) error {
+func writeQueue(s *stream, q *queue, recipientName string) error {
 	reusable := make([]byte, 0, bufferBytes)
 	for {
 		select {
@@ -148,6 +150,7 @@ func writeQueue(s *stream, q *queue) error {
 			if buffer, err = appendEnvelope(buffer, envelope); err != nil {
 				return err
 			}
+			recordOutgoing(envelope, recipientName, probe.ForwardWritten, probe.AppendWritten)
 			if len(buffer) >= bufferBytes/2 || i == len(envelopes)-1 {
 				s.writtenBytes.Add(uint64(len(buffer)))
 				if _, err := s.Write(buffer); err != nil {

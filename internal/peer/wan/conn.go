@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"causal.example/causal/internal/probe"
 )
 
 const (
@@ -42,6 +44,8 @@ type conn struct {
 	// timer calls sendPackets at timerAt.
 	timer   *time.Timer
 	timerAt time.Duration
+	// readyAt is when the first of the unread bytes became readable, for package probe.
+	readyAt int64
 	// isClosed is set by Close, and hasEnded once no more packets pass.
 	isClosed, hasEnded bool
 }
@@ -88,6 +92,9 @@ func (c *conn) Read(destination []byte) (int, error) {
 		case c.readable.isExpired():
 			return 0, os.ErrDeadlineExceeded
 		case c.stream.receiver.getReadyBytes() > 0 || len(destination) == 0:
+			if c.stream.class == Urgent {
+				probe.Add(probe.StreamRead, 0, c.readyAt)
+			}
 			return c.stream.receiver.read(destination), nil
 		case c.hasEnded:
 			return 0, io.EOF

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"causal.example/causal/internal/probe"
 )
 
 const (
@@ -105,7 +107,14 @@ func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 	}
 	// ReadBatch does not depend on the address family.
 	reader := ipv4.NewPacketConn(socket)
-	for {
+	for hasArrivalTimes := false; ; {
+		if probe.IsRecording() && !hasArrivalTimes {
+			requestArrivalTimes(socket)
+			for index := range messages {
+				messages[index].OOB = make([]byte, arrivalControlBytes)
+			}
+			hasArrivalTimes = true
+		}
 		messageCount, err := reader.ReadBatch(messages, 0)
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -117,13 +126,14 @@ func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 				continue
 			}
 			if c := findConn(connectionID(datagram)); c != nil {
-				c.receiveDatagram(datagram, source.AddrPort())
+				c.receiveDatagram(datagram, source.AddrPort(), parseArrivalTime(message.OOB[:message.NN]))
 			}
 		}
 	}
 }
 
-func (c *conn) receiveDatagram(datagram []byte, source netip.AddrPort) {
+// receiveDatagram takes the kernel's arrivedAt for package probe, or 0.
+func (c *conn) receiveDatagram(datagram []byte, source netip.AddrPort, arrivedAt int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch packet := c.openPacket(datagram, false); {
@@ -131,6 +141,9 @@ func (c *conn) receiveDatagram(datagram []byte, source netip.AddrPort) {
 	case packet[connectionIDBytes]&flagPing != 0:
 		c.receivePing(packet, source)
 	default:
+		if c.stream.receiver.getReadyBytes() == 0 {
+			c.readyAt = arrivedAt
+		}
 		c.receivePacket(packet)
 	}
 }

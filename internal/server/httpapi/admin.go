@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/probe"
 	"causal.example/causal/internal/server/repo"
 )
 
@@ -42,6 +43,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{metricsPattern, accessUser, small, h.serveMetrics},
 		{"GET /debug/pprof/", accessClusterAdmin, idle, adaptHandler(pprof.Index)},
 		{"GET /debug/pprof/profile", accessClusterAdmin, idle, adaptHandler(pprof.Profile)},
+		{"GET /debug/pprof/stages", accessClusterAdmin, idle, adaptHandler(probe.ServeRecording)},
 		{"GET /debug/pprof/trace", accessClusterAdmin, idle, adaptHandler(pprof.Trace)},
 	}
 }

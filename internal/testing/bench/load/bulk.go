@@ -101,7 +101,7 @@ func (m *mixedTraffic) runBulkRound(ctx context.Context, metrics *metrics, round
 		run  func() error
 	}{
 		{kindBulkLock, func() (err error) {
-			if grants, err = m.lockFiles(artist, files); err == nil && grants[0].Outcome != record.Granted {
+			if grants, err = m.lockFiles(artist, files, m.driver.NewRequestID()); err == nil && grants[0].Outcome != record.Granted {
 				return fmt.Errorf("%d files that nobody else uses were refused", len(grants))
 			}
 			return err

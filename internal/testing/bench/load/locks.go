@@ -97,7 +97,7 @@ func (s *Session) sendLock(branch, baseRevision string, position int, scheduled 
 	} else if !recordRefusal(request, refusal) {
 		return nil, fmt.Errorf("lock %s on %s: %w", s.File.Path, branch, err)
 	}
-	s.metrics.addLock(s.Office, request, scheduled)
+	s.metrics.addLock(s.Office, wire.RequestID, request, scheduled)
 	return request, nil
 }
 

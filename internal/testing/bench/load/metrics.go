@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/record"
+	"causal.example/causal/internal/testing/bench/stages"
 )
 
 // kind is a kind of timed operation.
@@ -54,6 +55,9 @@ type metrics struct {
 type grantSample struct {
 	record.Interval
 	office int
+	// startedAt is when the driver sent the request.
+	startedAt record.Time
+	requestID string
 }
 
 func (m *metrics) addDuration(kind kind, office int, duration time.Duration) {
@@ -68,7 +72,7 @@ func (m *metrics) addDropped() {
 	}
 }
 
-func (m *metrics) addLock(office int, request *record.LockRequest, scheduled record.Time) {
+func (m *metrics) addLock(office int, requestID string, request *record.LockRequest, scheduled record.Time) {
 	if m == nil {
 		return
 	}
@@ -76,7 +80,7 @@ func (m *metrics) addLock(office int, request *record.LockRequest, scheduled rec
 		m.addDuration(kindGrant, office, request.Received-scheduled)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.grants = append(m.grants, grantSample{record.Interval{Sent: scheduled, Received: request.Received}, office})
+		m.grants = append(m.grants, grantSample{record.Interval{Sent: scheduled, Received: request.Received}, office, request.Sent, requestID})
 		return
 	}
 	m.addDuration(kindRefusal, office, request.Received-scheduled)
@@ -189,6 +193,20 @@ func (r *Result) FindWorstGrantP99(start, end record.Time) (p99 float64) {
 		p99 = max(p99, histograms[index].Summarize().P99)
 	}
 	return p99
+}
+
+// ListGrants returns the grants of one office, with the times of clock converted to Unix nanoseconds.
+func (r *Result) ListGrants(office int, clock *record.Record) (grants []stages.Grant) {
+	origin := clock.GetOrigin().UnixNano()
+	for _, grant := range r.grants {
+		if grant.office == office {
+			grants = append(grants, stages.Grant{
+				RequestID: grant.requestID,
+				Scheduled: origin + int64(grant.Sent), Sent: origin + int64(grant.startedAt), Received: origin + int64(grant.Received),
+			})
+		}
+	}
+	return grants
 }
 
 // summarize returns the figures of a measured period from start until end.

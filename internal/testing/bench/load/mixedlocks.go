@@ -58,11 +58,12 @@ func (m *mixedTraffic) holdLocks(
 	if len(files) == 0 {
 		return nil
 	}
-	answers, err := m.lockFiles(artist, files)
+	requestID := m.driver.NewRequestID()
+	answers, err := m.lockFiles(artist, files, requestID)
 	if err != nil {
 		return err
 	}
-	metrics.addLock(artist.office, answers[0], scheduled)
+	metrics.addLock(artist.office, requestID, answers[0], scheduled)
 	if answers[0].Outcome != record.Granted {
 		return nil
 	}
@@ -101,7 +102,7 @@ func (m *mixedTraffic) post(
 }
 
 // lockFiles locks all files or none, and records the answer. It returns the grants, or else the refused requests.
-func (m *mixedTraffic) lockFiles(artist *artist, files []*record.File) ([]*record.LockRequest, error) {
+func (m *mixedTraffic) lockFiles(artist *artist, files []*record.File, requestID string) ([]*record.LockRequest, error) {
 	requests, paths, baseRevision := m.beginRequests(artist, files)
 	var reply struct {
 		Locks []struct {
@@ -110,7 +111,7 @@ func (m *mixedTraffic) lockFiles(artist *artist, files []*record.File) ([]*recor
 		}
 	}
 	wire := api.LockRequest{Branch: artist.branch.Name, BaseRevision: baseRevision, Paths: paths}
-	interval, isUncertain, err := m.post(artist, "locks", m.driver.NewRequestID(), wire, &reply)
+	interval, isUncertain, err := m.post(artist, "locks", requestID, wire, &reply)
 	requestsByPath := make(map[string]*record.LockRequest, len(requests))
 	for index, request := range requests {
 		request.Interval, request.IsUncertain = interval, isUncertain

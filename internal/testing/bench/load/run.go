@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ import (
 
 // maxActiveClientCount bounds the driver's memory when the server falls behind.
 const maxActiveClientCount = 100_000
+
+// maxStreamRate is the arrivals per second that one goroutine draws and starts on time.
+const maxStreamRate = 10_000
 
 // Workload describes one run. Rates are per second over all offices.
 type Workload struct {
@@ -81,12 +85,15 @@ type crunchTraffic struct {
 
 func (c crunchTraffic) listStreams(ctx context.Context) []stream {
 	driver, workload := c.driver, c.workload
-	return []stream{
-		newSteadyStream(workload.LockRate-workload.PushRate, driver.planLock),
+	// A sum of Poisson processes is one too.
+	lockRate := workload.LockRate - workload.PushRate
+	streamCount := max(math.Ceil(lockRate/maxStreamRate), 1)
+	lockStreams := slices.Repeat([]stream{newSteadyStream(lockRate/streamCount, driver.planLock)}, int(streamCount))
+	return append(lockStreams,
 		newSteadyStream(workload.PushRate, func(random *rand.Rand) task { return driver.planEdit(ctx, random) }),
 		newSteadyStream(workload.FetchRate, driver.planFetch),
 		newSteadyStream(workload.ListRate, driver.planList),
-	}
+	)
 }
 
 func (crunchTraffic) runBackground(context.Context, *run) {}

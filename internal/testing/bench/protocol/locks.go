@@ -25,6 +25,19 @@ type LockRequest struct {
 	RequestID string
 }
 
+// grantReply and grantedLock have names, because encoding/json takes a global lock of the runtime for each field of
+// an unnamed struct type.
+type (
+	grantReply struct {
+		Lock *grantedLock `json:"lock"`
+	}
+	grantedLock struct {
+		ID    string    `json:"id"`
+		Path  string    `json:"path"`
+		Owner api.Owner `json:"owner"`
+	}
+)
+
 // Lock locks a file and returns the lock's id.
 func (e *Endpoint) Lock(user *User, lock LockRequest) (lockID string, err error) {
 	text := `{"path":"` + lock.Path + `","ref":{"name":"refs/heads/` + lock.Branch + `"}`
@@ -33,14 +46,8 @@ func (e *Endpoint) Lock(user *User, lock LockRequest) (lockID string, err error)
 	}
 	request := &request{user: user, path: "/info/lfs/locks", headers: lfsHeaders, requestID: lock.RequestID, body: []byte(text + "}")}
 	err = e.exchange(request, func(_ http.Header, body []byte) error {
-		var reply struct {
-			Lock struct {
-				ID    string    `json:"id"`
-				Path  string    `json:"path"`
-				Owner api.Owner `json:"owner"`
-			} `json:"lock"`
-		}
-		if json.Unmarshal(body, &reply) != nil || reply.Lock.ID == "" || reply.Lock.Path != lock.Path || reply.Lock.Owner.Name != user.Name {
+		reply := grantReply{Lock: &grantedLock{}}
+		if json.Unmarshal(body, &reply) != nil || reply.Lock == nil || reply.Lock.ID == "" || reply.Lock.Path != lock.Path || reply.Lock.Owner.Name != user.Name {
 			return fmt.Errorf("the grant of %s to %s has the body %.300q", lock.Path, user.Name, body)
 		}
 		lockID = reply.Lock.ID

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/testing/bench/record"
 	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/repogen"
+	"causal.example/causal/internal/testing/bench/stages"
 )
 
 // Setup describes what was measured.
@@ -46,6 +47,9 @@ type Run struct {
 	*load.Result
 	Processes []machine.Usage `json:"processes,omitempty"`
 	Timelines []Timeline      `json:"timelines,omitempty"`
+	// AllocationRates has the MB/s of each replica that ran throughout.
+	AllocationRates []float64       `json:"allocated_mb_per_second,omitempty"`
+	Stages          *stages.Summary `json:"stages,omitempty"`
 	// LinkLateness is that of the measured period.
 	LinkLateness relay.Lateness `json:"link_lateness,omitzero"`
 }
@@ -148,6 +152,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "VOID: %s\n", reason)
 	}
 	fmt.Fprintln(table)
+	r.writeSummary(table)
 	return table.Flush()
 }
 

@@ -26,11 +26,7 @@ func (s *session) getMixedWorkload(ctx context.Context) (load.Workload, error) {
 	if err != nil {
 		return workload, err
 	}
-	// In load.OfficeRoundTrips, the last office that does not lead is the farthest from the leader.
-	workload.Mix.FarOffice = len(s.Offices) - 1
-	if leader == workload.Mix.FarOffice {
-		workload.Mix.FarOffice = max(leader-1, 0)
-	}
+	workload.Mix.FarOffice = s.findFarOffice(leader)
 	return workload, nil
 }
 

@@ -37,7 +37,14 @@ func TestMixedChecksEveryKindOfTraffic(t *testing.T) {
 			t.Errorf("the run checked no %s", name)
 		}
 	}
-	runBenchmark(t, bed, "crunch", Options{}) // It must find the branches that mixed left.
+	// crunch must find the branches that mixed left.
+	result := runBenchmark(t, bed, "crunch", Options{RecordsStages: true})
+	require.Positive(t, result.Runs[0].Stages.JoinedCount)
+	var text strings.Builder
+	require.NoError(t, result.WriteText(&text))
+	_, summary, hasSummary := strings.Cut(text.String(), "Summary of crunch")
+	require.True(t, hasSummary)
+	require.Less(t, len(summary), 1900)
 }
 
 // replaceInReplies applies replacer to the replies of one route. The result becomes true when it has changed one.

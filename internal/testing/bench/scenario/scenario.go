@@ -31,6 +31,8 @@ type Options struct {
 	ProfileDirectory string
 	// TraceDuration, if set, adds an execution trace of each replica around the middle of the first burst.
 	TraceDuration time.Duration
+	// RecordsStages divides the grants of the office farthest from the leader into stages.
+	RecordsStages bool
 }
 
 // Benchmark is one benchmark.
@@ -113,6 +115,12 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 		timelines = make([]report.Timeline, len(s.Offices))
 		workload = s.addProfiling(workload, timelines)
 	}
+	var recording stageRecording
+	if s.options.RecordsStages {
+		workload = s.addStageRecording(workload, leader, &recording)
+	}
+	var allocationRates []float64
+	workload = s.addAllocationMeasurement(workload, &allocationRates)
 	var lateness relay.Lateness
 	if s.Local != nil {
 		workload = s.addLatenessMeasurement(workload, &lateness)
@@ -123,6 +131,12 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	run.Leader, run.Timelines, run.LinkLateness = s.Offices[leader].Name, timelines, lateness
+	run.AllocationRates = allocationRates
+	if s.options.RecordsStages {
+		if run.Stages, err = s.summarizeStages(&recording, run.Result); err != nil {
+			return nil, err
+		}
+	}
 	// On shared cores or through proxies, a run checks answers and is no measurement of real links.
 	if lateness.Read.Count > 0 && s.Testbed.Setup.CoresPerReplica > 0 {
 		run.RequirePunctualLinks()

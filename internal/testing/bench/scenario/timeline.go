@@ -15,6 +15,7 @@ const (
 	slowWakeupSeconds = 0.001
 	// minReportedReplyRate omits the routes that send less, in MB/s.
 	minReportedReplyRate = 0.5
+	bytesPerMegabyte     = 1e6
 )
 
 // runtimeCounters is one reading of a replica's metrics.
@@ -53,9 +54,38 @@ func (s *session) readRuntimeCounters(ctx context.Context, office int) (runtimeC
 	return counters, err
 }
 
+// addAllocationMeasurement makes workload fill rates with the MB/s of each replica that runs throughout.
+func (s *session) addAllocationMeasurement(workload load.Workload, rates *[]float64) load.Workload {
+	readAll := func(ctx context.Context) []runtimeCounters {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		readings := make([]runtimeCounters, len(s.Offices))
+		for office := range readings {
+			readings[office], _ = s.readRuntimeCounters(ctx, office) // A stopped replica has zeros.
+		}
+		return readings
+	}
+	during := workload.During
+	workload.During = func(ctx context.Context) error {
+		end, before := time.Now().Add(workload.Duration), readAll(ctx)
+		if during != nil {
+			if err := during(ctx); err != nil {
+				return err
+			}
+		}
+		err := load.Sleep(ctx, time.Until(end))
+		for office, last := range readAll(ctx) {
+			if first := before[office]; first.allocatedBytes > 0 && last.allocatedBytes > first.allocatedBytes {
+				*rates = append(*rates, (last.allocatedBytes-first.allocatedBytes)/bytesPerMegabyte/last.time.Sub(first.time).Seconds())
+			}
+		}
+		return err
+	}
+	return workload
+}
+
 // recordTimeline reads an office's metrics every second, for duration or until the replica stops answering.
 func (s *session) recordTimeline(ctx context.Context, office int, duration time.Duration) report.Timeline {
-	const bytesPerMegabyte = 1e6
 	timeline := report.Timeline{Replica: s.Offices[office].Name, ReplyRates: map[string]float64{}}
 	start := time.Now()
 	first, err := s.readRuntimeCounters(ctx, office)
