@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -50,7 +50,7 @@ func (a artist) expectStatus(expected ...string) statusOutput {
 // ageView makes the clone's view look as if it was last updated age ago.
 func (a artist) ageView(age time.Duration) {
 	a.t.Helper()
-	store := lockview.NewStore(a.GetPath(".git"))
+	store := localstate.NewStore(a.GetPath(".git"))
 	checkpoint, err := store.ReadCheckpoint(api.DefaultScope)
 	if err == nil {
 		err = store.ApplyChanges(api.DefaultScope, checkpoint.Cursor, api.Changes{Cursor: checkpoint.Cursor}, time.Now().Add(-age))
@@ -203,7 +203,7 @@ func TestStatusLeavesALargeBacklogToTheBackground(t *testing.T) {
 
 	alice.expectStatus()
 
-	store := lockview.NewStore(alice.GetPath(".git"))
+	store := localstate.NewStore(alice.GetPath(".git"))
 	testcluster.WaitUntil(t, "the view has every lock", func() bool {
 		view, err := store.ReadView(api.DefaultScope)
 		return err == nil && len(view.Records) == len(request.Paths)

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/cli/user/worktree"
 )
 
@@ -35,7 +35,7 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1], a.printer)
 		},
 	}, {
-		Use: workcopy.UploadSubcommand, Hidden: true, Args: cobra.NoArgs,
+		Use: gittransfer.UploadSubcommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			updates, err := io.ReadAll(a.stdin)
 			if err != nil {
@@ -44,7 +44,7 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			return artist.UploadBeforePush(command.Context(), string(updates), a.printer)
 		},
 	}, {
-		Use: workcopy.UploadCheckSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),
+		Use: gittransfer.UploadCheckSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return artist.CheckUploadTarget(command.Context(), arguments[0], arguments[1])
 		},

@@ -8,7 +8,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/snapshot"
 )
 
 // AbortResult is the result of Abort.
@@ -26,7 +27,7 @@ type AbortResult struct {
 
 // Abort cancels the unfinished Git operation, and keeps the uncommitted edits. It needs no server.
 func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
-	result := AbortResult{Operation: s.workingCopy.GetAbortableOperation()}
+	result := AbortResult{Operation: checkout.GetAbortableOperation(s.repo)}
 	if result.Operation == "" {
 		return result, nil
 	}
@@ -34,13 +35,13 @@ func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
 	if err != nil {
 		return result, err
 	}
-	stashed, err := s.workingCopy.AbortOperation(ctx)
-	if errors.Is(err, workcopy.ErrHeadMoved) {
+	stashed, err := checkout.AbortOperation(ctx, s.repo)
+	if errors.Is(err, checkout.ErrHeadMoved) {
 		return result, refuse(CodeUsage, "The branch has moved since the git "+result.Operation+" stopped. Nothing was changed.",
 			"Keep the branch as it is, and skip the remaining commits:  git "+result.Operation+" --quit",
 			"Or apply them:  "+formatContinueCommand(result.Operation, nil))
 	}
-	if collision, isCollision := errors.AsType[*workcopy.UntrackedCollisionError](err); isCollision {
+	if collision, isCollision := errors.AsType[*checkout.UntrackedCollisionError](err); isCollision {
 		return result, refuse(CodeLocalEdits,
 			"Canceling the git "+result.Operation+" would delete the untracked "+describePaths(collision.Paths)+". Nothing was changed.",
 			"Move that work out of the working copy, then run:  git causal abort")
@@ -72,20 +73,20 @@ func (s *Session) formatAbortCommand(ctx context.Context) (string, error) {
 // formatFinishCommand returns the command that finishes an operation whose only unmerged files are
 // mergeable ones from which the user has removed the conflict markers. Otherwise it returns "".
 func (s *Session) formatFinishCommand(ctx context.Context, operation string) (string, error) {
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil || len(unmerged) == 0 {
 		return "", err
 	}
 	paths := slices.Sorted(maps.Keys(unmerged))
-	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	isUnmergeable, err := snapshot.FindUnmergeable(ctx, s.repo, paths)
 	if err != nil {
 		return "", err
 	}
 	for _, path := range paths {
 		// Git writes no markers where one side has no file.
 		hadMarkers := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
-		isText := !isUnmergeable[path] && !s.workingCopy.IsBinaryOnDisk(path)
-		if !hadMarkers || !isText || s.workingCopy.HasWorkingMarkers(path) {
+		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(s.repo, path)
+		if !hadMarkers || !isText || snapshot.HasWorkingMarkers(s.repo, path) {
 			return "", nil
 		}
 	}
@@ -104,21 +105,21 @@ func formatContinueCommand(operation string, unmergedPaths []string) string {
 // listEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
 // over such an edit if it need not write the conflicting file: only one side has it, or it is unmergeable.
 func (s *Session) listEditsInConflicts(ctx context.Context) ([]string, error) {
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil || len(unmerged) == 0 {
 		return nil, err
 	}
 	paths := slices.Sorted(maps.Keys(unmerged))
-	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	isUnmergeable, err := snapshot.FindUnmergeable(ctx, s.repo, paths)
 	if err != nil {
 		return nil, err
 	}
 	paths = slices.DeleteFunc(paths, func(path string) bool {
 		hasBothSides := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
-		isText := !isUnmergeable[path] && !s.workingCopy.IsBinaryOnDisk(path)
-		return hasBothSides && (isText || s.workingCopy.HasWorkingMarkers(path))
+		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(s.repo, path)
+		return hasBothSides && (isText || snapshot.HasWorkingMarkers(s.repo, path))
 	})
-	files, err := s.workingCopy.ReadWorkingFiles(ctx, paths, false)
+	files, err := snapshot.ReadWorkingFiles(ctx, s.repo, paths, false)
 	var editedPaths []string
 	for _, file := range files {
 		sides := unmerged[file.Path]

@@ -10,7 +10,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -123,8 +125,8 @@ func (l localFiles) add(path string) {
 	}
 }
 
-func (l localFiles) addUncommitted(ctx context.Context, workingCopy *workcopy.Copy) error {
-	changes, err := workingCopy.ListChanges(ctx)
+func (l localFiles) addUncommitted(ctx context.Context, repo *gitrepo.Repository) error {
+	changes, err := snapshot.ListChanges(ctx, repo)
 	for _, change := range changes {
 		l[filekey.FromPath(change.Path)] = localFile{
 			change.Path,
@@ -153,19 +155,19 @@ func (l localFiles) listPaths() []string {
 // addMoveHalves adds to selected the other ends of its uncommitted moves, and the changed sidecars of all its files
 // and directories.
 func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error {
-	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	moves, err := snapshot.ListUncommittedMoves(ctx, s.repo)
 	if err != nil {
 		return err
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	changed, isCreatedOrDeleted := localFiles{}, map[string]bool{}
 	for _, change := range changes {
 		changed.add(change.Path)
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, change.Path)
 		if err != nil {
 			return err
 		}
-		isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.workingCopy.IsOnDisk(change.Path)
+		isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.repo.IsOnDisk(change.Path)
 	}
 	for oldCount := 0; oldCount < len(selected); {
 		oldCount = len(selected)
@@ -189,11 +191,11 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error 
 // scanChanges returns the files that differ from the base revision, now or in an unpushed commit.
 func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 	files := localFiles{}
-	differences, err := s.workingCopy.Diff(ctx, s.base, s.workingCopy.Head)
+	differences, err := s.repo.Diff(ctx, s.base, s.repo.Head)
 	if err != nil {
 		return nil, err
 	}
-	paths, err := s.workingCopy.ListEditedPaths(ctx, s.base, s.workingCopy.Head)
+	paths, err := history.ListEditedPaths(ctx, s.repo, s.base, s.repo.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +207,7 @@ func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 	for _, path := range paths {
 		files[filekey.FromPath(path)] = localFile{path: path, change: ChangeUnpushed}
 	}
-	return files, files.addUncommitted(ctx, s.workingCopy)
+	return files, files.addUncommitted(ctx, s.repo)
 }
 
 // checkFiles asks the server about any number of paths. branch is from findBranch.
@@ -243,7 +245,7 @@ func (s *Session) assessOnline(ctx context.Context, branch api.Branch, files loc
 	if err := requireCurrent(isStale, err); err != nil {
 		return nil, err
 	}
-	if branch.Name != s.workingCopy.GetOperationBranch() {
+	if branch.Name != s.repo.GetOperationBranch() {
 		branch.Tip = ""
 		for index := range statuses {
 			statuses[index].IsBranchBehind, statuses[index].IsGroupBehind = false, false
@@ -274,7 +276,7 @@ func (s *Session) assessWith(
 		file.localFile = cmp.Or(files[filekey.FromPath(status.Path)], localFile{path: status.Path, change: ChangeNone})
 		file.status = status
 		if file.change != ChangeNone {
-			entries, err := s.workingCopy.LookUpVersions(file.path, s.base, s.workingCopy.Head)
+			entries, err := s.repo.LookUpVersions(file.path, s.base, s.repo.Head)
 			if err != nil {
 				return nil, err
 			}
@@ -356,7 +358,7 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 // isDeleted reports a file that the base revision has and that its local change removes.
 func (s *Session) isDeleted(file assessedFile) bool {
 	if file.change == ChangeUncommitted {
-		return !file.base.IsAbsent() && !s.workingCopy.IsOnDisk(file.path)
+		return !file.base.IsAbsent() && !s.repo.IsOnDisk(file.path)
 	}
 	return !file.base.IsAbsent() && file.committed.IsAbsent()
 }
@@ -376,19 +378,19 @@ func reportWindowsName(file assessedFile, report *FileReport) {
 
 // reportUnresolved overrides the report of a file that is unmerged in the index or has new conflict markers.
 func (s *Session) reportUnresolved(ctx context.Context, file assessedFile, report *FileReport) error {
-	hasMarkers := file.change != ChangeNone && s.workingCopy.HasWorkingMarkers(file.path)
+	hasMarkers := file.change != ChangeNone && snapshot.HasWorkingMarkers(s.repo, file.path)
 	if !file.isUnmerged {
 		if !hasMarkers {
 			return nil
 		}
 		// A pushed file may have such lines on purpose.
-		if hadMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file.base); err != nil || hadMarkers {
+		if hadMarkers, err := snapshot.HasCommittedMarkers(ctx, s.repo, file.base); err != nil || hadMarkers {
 			return err
 		}
 	}
 	isText := file.status.IsMergeable
 	if file.isNew && file.status.Lock == nil {
-		isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, []string{file.path})
+		isUnmergeable, err := snapshot.FindUnmergeable(ctx, s.repo, []string{file.path})
 		if err != nil {
 			return err
 		}

@@ -6,14 +6,17 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
 // requireBranch refuses a detached HEAD, and an unfinished clone or Git operation.
 // retryCommand is the command that the user is running.
 func (s *Session) requireBranch(ctx context.Context, retryCommand string) error {
-	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
+	if operation := s.repo.GetOperationInProgress(); operation != "" {
 		abortCommand, err := s.formatAbortCommand(ctx)
 		if err != nil {
 			return err
@@ -27,7 +30,7 @@ func (s *Session) requireBranch(ctx context.Context, retryCommand string) error 
 				"Finish it, and try again:  "+finishCommand+" && "+retryCommand,
 				"Or cancel it, which discards what you have resolved:  "+abortCommand+" && "+retryCommand)
 		}
-		unmerged, err := s.workingCopy.ListUnmerged(ctx)
+		unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 		if err != nil {
 			return err
 		}
@@ -35,10 +38,10 @@ func (s *Session) requireBranch(ctx context.Context, retryCommand string) error 
 			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
 			"Or, if only text files conflict, resolve them and finish it:  "+formatContinueCommand(operation, slices.Sorted(maps.Keys(unmerged))))
 	}
-	if s.workingCopy.IsCheckoutUnfinished(ctx) {
+	if checkout.IsCheckoutUnfinished(ctx, s.repo) {
 		return refuse(CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
 	}
-	if s.workingCopy.Branch == "" {
+	if s.repo.Branch == "" {
 		return refuse(CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")
 	}
 	return nil
@@ -51,7 +54,7 @@ func describeUnfinished(operation string) string {
 // findBranch returns the current branch as the server knows it. For a branch that it does not know,
 // or whose name a branch of another scope has, the result is a pushed branch of the scope that it would join.
 func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
-	return s.findNamedBranch(ctx, s.workingCopy.Branch)
+	return s.findNamedBranch(ctx, s.repo.Branch)
 }
 
 // findNamedBranch is findBranch for the local branch name, on which HEAD is based. name is "" for a detached HEAD.
@@ -65,11 +68,11 @@ func (s *Session) findNamedBranch(ctx context.Context, name string) (branch api.
 		return branch, isStale, nil
 	}
 	if err == nil && branch.Tip != "" {
-		if isConnected, err := isConnectedBranch(ctx, s.workingCopy, name, branch.Tip); err != nil || isConnected {
+		if isConnected, err := isConnectedBranch(ctx, s.repo, name, branch.Tip); err != nil || isConnected {
 			return branch, isStale, err
 		}
 		// The base revision is only the merge base with that other branch.
-		forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
+		forkPoint, err := history.FindForkPoint(ctx, s.repo, s.repo.Head)
 		if err != nil {
 			return branch, isStale, err
 		}
@@ -87,7 +90,7 @@ func (s *Session) findNamedBranch(ctx context.Context, name string) (branch api.
 // findParentBranch completes unpushed.BranchesAtBase, and returns a pushed branch of the scope that it would join.
 func (s *Session) findParentBranch(ctx context.Context, unpushed *api.RegisterBranchRequest) (parent api.Branch, isStale bool, err error) {
 	if base, parseError := oid.Parse(unpushed.BaseRevision); parseError == nil && unpushed.Parent == "" {
-		if unpushed.BranchesAtBase, err = s.workingCopy.ListBranchesAt(ctx, base, unpushed.Name); err != nil {
+		if unpushed.BranchesAtBase, err = history.ListBranchesAt(ctx, s.repo, base, unpushed.Name); err != nil {
 			return parent, false, err
 		}
 	}
@@ -97,8 +100,8 @@ func (s *Session) findParentBranch(ctx context.Context, unpushed *api.RegisterBr
 // newRegistration describes the local branch name to the server. It omits a private
 // carry from the base revision, because the branch may be pushed without it.
 func (s *Session) newRegistration(name string) api.RegisterBranchRequest {
-	request := api.RegisterBranchRequest{Name: name, BaseRevision: formatID(s.workingCopy.SharedBase)}
-	if upstream := s.workingCopy.GetUpstream(name); upstream != name {
+	request := api.RegisterBranchRequest{Name: name, BaseRevision: formatID(s.repo.SharedBase)}
+	if upstream := s.repo.GetUpstream(name); upstream != name {
 		request.Parent = upstream
 	}
 	return request
@@ -116,7 +119,7 @@ func isUnpushedBranch(branch api.Branch, err error) bool {
 
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
-	request := s.newRegistration(s.workingCopy.Branch)
+	request := s.newRegistration(s.repo.Branch)
 	known, _, err := s.early.getBranch(ctx, request.Name)
 	switch {
 	case isUnpushedBranch(known, err):
@@ -156,15 +159,15 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 	if branch.Tip == "" {
 		return oid.Zero, nil
 	}
-	trackingRef := s.workingCopy.GetTrackingRef(branch.Name)
-	tip, err := s.workingCopy.ResolveCommit(ctx, trackingRef)
+	trackingRef := s.repo.GetTrackingRef(branch.Name)
+	tip, err := s.repo.ResolveCommit(ctx, trackingRef)
 	if err != nil || tip.String() == branch.Tip {
 		return tip, err
 	}
 	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.ResolveCommit(ctx, trackingRef)
+	return s.repo.ResolveCommit(ctx, trackingRef)
 }
 
 // fetchTip is fetchBranch without a round trip, for a revision of branch that the replica has just given.
@@ -179,7 +182,7 @@ func (s *Session) fetchTip(ctx context.Context, branch, revision string) (tracki
 		return oid.Zero, err
 	}
 	err = s.runWithFailover(ctx, func() (err error) {
-		trackingTip, err = s.workingCopy.FetchTip(ctx, branch, tip)
+		trackingTip, err = gittransfer.FetchTip(ctx, s.repo, branch, tip)
 		return err
 	})
 	return trackingTip, err
@@ -187,30 +190,30 @@ func (s *Session) fetchTip(ctx context.Context, branch, revision string) (tracki
 
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
-	return s.moveBranchDiscarding(ctx, target, workcopy.Inventory{})
+	return s.moveBranchDiscarding(ctx, target, snapshot.Inventory{})
 }
 
 // moveBranchDiscarding is moveBranch, except that it also replaces the versions in discarded.
-func (s *Session) moveBranchDiscarding(ctx context.Context, target oid.ID, discarded workcopy.Inventory) error {
+func (s *Session) moveBranchDiscarding(ctx context.Context, target oid.ID, discarded snapshot.Inventory) error {
 	err := s.updateWorkingCopy(ctx, target, discarded)
 	if err == nil {
-		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+		s.base, err = history.FindBaseRevision(ctx, s.repo)
 	}
 	return err
 }
 
 // moveBranchOnto is moveBranch for a caller who knows base, the newest ancestor of target on a shared branch.
 func (s *Session) moveBranchOnto(ctx context.Context, target, base oid.ID) error {
-	err := s.updateWorkingCopy(ctx, target, workcopy.Inventory{})
+	err := s.updateWorkingCopy(ctx, target, snapshot.Inventory{})
 	if err == nil {
-		s.base, s.workingCopy.SharedBase = base, base
+		s.base, s.repo.SharedBase = base, base
 	}
 	return err
 }
 
-func (s *Session) updateWorkingCopy(ctx context.Context, target oid.ID, discarded workcopy.Inventory) error {
-	_ = s.workingCopy.KeepRespelledDirectories(ctx, s.workingCopy.Head, target) // After an error, "git causal download" can add them.
+func (s *Session) updateWorkingCopy(ctx context.Context, target oid.ID, discarded snapshot.Inventory) error {
+	_ = checkout.KeepRespelledDirectories(ctx, s.repo, s.repo.Head, target) // After an error, "git causal download" can add them.
 	// A checkout downloads file contents.
-	s.downloadWithProgress(ctx, s.workingCopy.Head, target)
-	return s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranchDiscarding(ctx, target, discarded) })
+	s.downloadWithProgress(ctx, s.repo.Head, target)
+	return s.runWithFailover(ctx, func() error { return checkout.MoveBranchDiscarding(ctx, s.repo, target, discarded) })
 }

@@ -10,8 +10,10 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/reference"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,9 +27,9 @@ const (
 
 // branchReader reads what package reference needs from the branches that a carry on parent takes files from.
 type branchReader struct {
-	workingCopy *workcopy.Copy
+	repo        *gitrepo.Repository
 	parent      oid.ID
-	commitPaths workcopy.CommitPathCache
+	commitPaths history.CommitPathCache
 	// movedTo is reference.Branch.MovedTo for the files of the carry.
 	movedTo map[string][]string
 }
@@ -40,7 +42,7 @@ func (r branchReader) searchRevision(ctx context.Context, revision oid.ID, paths
 	if branch.Changes, err = r.listChanges(ctx, revision); err != nil {
 		return branch, nil, err
 	}
-	if branch.Commits, err = r.workingCopy.ListCommitPaths(ctx, revision, r.parent, r.commitPaths); err != nil {
+	if branch.Commits, err = history.ListCommitPaths(ctx, r.repo, revision, r.parent, r.commitPaths); err != nil {
 		return branch, nil, err
 	}
 	if branch.TransientPaths, err = r.listTransientPaths(revision, branch.Commits); err != nil {
@@ -65,7 +67,7 @@ func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([
 	for _, commit := range []oid.ID{revision, r.parent} {
 		var absentPaths []string
 		for _, path := range paths {
-			if file, err := r.workingCopy.LookUpFile(commit, path); err != nil {
+			if file, err := r.repo.LookUpFile(commit, path); err != nil {
 				return nil, err
 			} else if file.IsAbsent() {
 				absentPaths = append(absentPaths, path)
@@ -78,18 +80,18 @@ func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([
 
 // listChanges omits submodules, and the sidecars of directories, which addDirectorySidecars adds.
 func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]reference.Change, error) {
-	mergeBase, err := r.workingCopy.FindMergeBase(ctx, r.parent, revision)
+	mergeBase, err := r.repo.FindMergeBase(ctx, r.parent, revision)
 	if err != nil {
 		return nil, err
 	}
-	differences, err := r.workingCopy.Diff(ctx, mergeBase, revision)
+	differences, err := r.repo.Diff(ctx, mergeBase, revision)
 	if err != nil {
 		return nil, err
 	}
 	var changes []reference.Change
 	for _, difference := range differences {
 		theirs := difference.New
-		ours, err := r.workingCopy.LookUpFile(r.parent, theirs.Path)
+		ours, err := r.repo.LookUpFile(r.parent, theirs.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -102,12 +104,12 @@ func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]refer
 		case ours.IsAbsent() && difference.Old.IsAbsent():
 			change.Kind = reference.Added
 		}
-		hasOwner, err := r.workingCopy.HasSidecarOwner(revision, theirs.Path)
+		hasOwner, err := r.repo.HasSidecarOwner(revision, theirs.Path)
 		if err != nil {
 			return nil, err
 		}
 		if hasOwner {
-			owner, err := r.workingCopy.LookUpFile(revision, filekey.GetGroupPath(theirs.Path))
+			owner, err := r.repo.LookUpFile(revision, filekey.GetGroupPath(theirs.Path))
 			if err != nil {
 				return nil, err
 			}
@@ -125,17 +127,17 @@ func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]refer
 func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths []string) (*reference.Index, error) {
 	targets := make([]reference.Target, len(paths))
 	// sources are the files that can have a GUID, and targetIndexes has the target of each.
-	var sources []workcopy.File
+	var sources []gitrepo.File
 	var targetIndexes []int
 	for index, path := range paths {
 		targets[index].Path = path
-		files, err := r.workingCopy.ListSidecars(revision, path)
+		files, err := r.repo.ListSidecars(revision, path)
 		if err != nil {
 			return nil, err
 		}
-		files = slices.DeleteFunc(files, func(sidecar workcopy.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
+		files = slices.DeleteFunc(files, func(sidecar gitrepo.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
 		if reference.CanEmbedUID(path) {
-			file, err := r.workingCopy.LookUpFile(revision, path)
+			file, err := r.repo.LookUpFile(revision, path)
 			if err != nil {
 				return nil, err
 			}
@@ -144,14 +146,14 @@ func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths [
 		sources, targetIndexes = append(sources, files...), append(targetIndexes, slices.Repeat([]int{index}, len(files))...)
 	}
 	guids := make([]string, len(sources))
-	err := r.visitFiles(ctx, sources, func(index int, file workcopy.File) error {
+	err := r.visitFiles(ctx, sources, func(index int, file gitrepo.File) error {
 		if reference.CanEmbedUID(file.Path) {
-			return r.workingCopy.ReadContent(ctx, file.ID, maxEmbeddedUIDFileSize, func(content io.Reader) error {
+			return lfsfiles.ReadContent(ctx, r.repo, file.ID, maxEmbeddedUIDFileSize, func(content io.Reader) error {
 				guids[index] = reference.ReadEmbeddedUID(content)
 				return nil
 			})
 		}
-		content, err := r.workingCopy.ReadSmallFile(ctx, file, chain.MaxSidecarSize)
+		content, err := lfsfiles.ReadSmallFile(ctx, r.repo, file, chain.MaxSidecarSize)
 		guids[index], _ = evidence.ParseGUID(content)
 		return err
 	})
@@ -165,15 +167,15 @@ func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths [
 
 // searchFiles returns one referrer per path. A deleted file, an empty one and a symbolic link refer to nothing.
 func (r branchReader) searchFiles(ctx context.Context, index *reference.Index, revision oid.ID, paths []string) ([]reference.Referrer, error) {
-	files, err := r.workingCopy.LookUpFiles(revision, paths)
+	files, err := r.repo.LookUpFiles(revision, paths)
 	if err != nil {
 		return nil, err
 	}
 	referrers := mapSlice(paths, func(path string) reference.Referrer {
 		return reference.Referrer{Path: path, Result: reference.Result{IsComplete: true}}
 	})
-	return referrers, r.visitFiles(ctx, files, func(offset int, file workcopy.File) error {
-		return r.workingCopy.ReadContent(ctx, file.ID, math.MaxInt64, func(content io.Reader) (err error) {
+	return referrers, r.visitFiles(ctx, files, func(offset int, file gitrepo.File) error {
+		return lfsfiles.ReadContent(ctx, r.repo, file.ID, math.MaxInt64, func(content io.Reader) (err error) {
 			referrers[offset].Result, err = index.Search(file.Path, content)
 			return err
 		})
@@ -181,9 +183,9 @@ func (r branchReader) searchFiles(ctx context.Context, index *reference.Index, r
 }
 
 // visitFiles fetches the blobs of the regular ones among files, and calls visit for them concurrently.
-func (r branchReader) visitFiles(ctx context.Context, files []workcopy.File, visit func(index int, file workcopy.File) error) error {
-	isIrregular := func(file workcopy.File) bool { return !file.Mode.IsRegular() }
-	if err := r.workingCopy.PrefetchFiles(ctx, slices.DeleteFunc(slices.Clone(files), isIrregular)); err != nil {
+func (r branchReader) visitFiles(ctx context.Context, files []gitrepo.File, visit func(index int, file gitrepo.File) error) error {
+	isIrregular := func(file gitrepo.File) bool { return !file.Mode.IsRegular() }
+	if err := lfsfiles.PrefetchFiles(ctx, r.repo, slices.DeleteFunc(slices.Clone(files), isIrregular)); err != nil {
 		return err
 	}
 	var visits errgroup.Group

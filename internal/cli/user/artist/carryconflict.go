@@ -7,7 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -19,7 +19,7 @@ func (p carryPlan) refuseConflicts(job *lockJob, carried map[filekey.Key]carry.F
 	}
 	files := p.listNewFiles(carried)
 	for _, paths := range p.Conflicts {
-		isInConflict := workcopy.MatchFiles(paths)
+		isInConflict := pathspec.MatchFiles(paths)
 		index := slices.IndexFunc(files, func(file api.CarriedFile) bool { return isInConflict(file.Link.Path) })
 		if index < 0 {
 			continue

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -56,7 +57,7 @@ func (s *Session) requireConfirmation(
 		return nil
 	}
 	// A plain lock has not fetched the tip, so the shared base stands for it.
-	parent := cmp.Or(plan.parent, s.workingCopy.SharedBase)
+	parent := cmp.Or(plan.parent, s.repo.SharedBase)
 	replacing, err := s.listReplacingLinks(ctx, parent, plan.listNewFiles(carried))
 	if err != nil {
 		return err
@@ -64,7 +65,7 @@ func (s *Session) requireConfirmation(
 	if len(replacing) > 0 {
 		isMerged, err := s.containsRevision(ctx, parent, replacing[0].Revision)
 		if err == nil && !isMerged {
-			isMerged, err = s.containsRevision(ctx, s.workingCopy.Head, replacing[0].Revision)
+			isMerged, err = s.containsRevision(ctx, s.repo.Head, replacing[0].Revision)
 		}
 		if err != nil {
 			return err
@@ -73,13 +74,13 @@ func (s *Session) requireConfirmation(
 	}
 	// An error leaves the confirmation required.
 	isInHead := func(link *api.Link) bool {
-		isContained, err := s.containsRevision(ctx, s.workingCopy.Head, link.Revision)
+		isContained, err := s.containsRevision(ctx, s.repo.Head, link.Revision)
 		if err != nil || !isContained {
 			return false
 		}
 		// HEAD can have a retracted edit on top of that revision.
 		revision, _ := oid.Parse(link.Revision) // containsRevision has parsed it.
-		versions, err := s.workingCopy.LookUpVersions(link.Path, s.workingCopy.Head, revision)
+		versions, err := s.repo.LookUpVersions(link.Path, s.repo.Head, revision)
 		return err == nil && versions[0].ID == versions[1].ID
 	}
 	if refusal := plan.refuseUnconfirmed(job, carried, isInHead); refusal != nil {
@@ -105,7 +106,7 @@ func (s *Session) listReplacingLinks(ctx context.Context, parent oid.ID, files [
 			}
 		}
 		// If HEAD has the version of parent, its merge with the carry takes the carried version.
-		versions, err := s.workingCopy.LookUpVersions(file.Link.Path, parent, s.workingCopy.Head)
+		versions, err := s.repo.LookUpVersions(file.Link.Path, parent, s.repo.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -122,11 +123,11 @@ func (s *Session) hasUnpushedMerge(ctx context.Context, parent oid.ID, revision 
 	if err != nil || isInParent {
 		return false, err
 	}
-	isInHead, err := s.containsRevision(ctx, s.workingCopy.Head, revision)
+	isInHead, err := s.containsRevision(ctx, s.repo.Head, revision)
 	if err != nil || !isInHead {
 		return false, err
 	}
-	return s.workingCopy.IsAncestor(ctx, parent, s.workingCopy.Head)
+	return s.repo.IsAncestor(ctx, parent, s.repo.Head)
 }
 
 // loadCarriedFiles returns the version of each file that plan, a result of planCompleteCarry, takes.
@@ -149,14 +150,14 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) ([]carry
 
 // mergeCarriedMode gives file the executable bit that the parent of plan has, if only the parent has changed it.
 func (s *Session) mergeCarriedMode(ctx context.Context, plan carryPlan, file *carry.File) error {
-	ours, err := s.workingCopy.LookUpFile(plan.parent, file.Path)
+	ours, err := s.repo.LookUpFile(plan.parent, file.Path)
 	if err != nil || ours.IsAbsent() || file.IsAbsent() || ours.Mode == file.Mode {
 		return err
 	}
 	revision := plan.revisions[file.Revision]
-	mergeBase, err := s.workingCopy.FindMergeBase(ctx, plan.parent, revision)
+	mergeBase, err := s.repo.FindMergeBase(ctx, plan.parent, revision)
 	if err == nil {
-		file.File, err = s.workingCopy.MergeMode(file.File, mergeBase, plan.parent, revision)
+		file.File, err = s.repo.MergeMode(file.File, mergeBase, plan.parent, revision)
 	}
 	return err
 }
@@ -171,7 +172,7 @@ func (s *Session) lookUpCarriedFiles(plan carryPlan) ([]carry.File, error) {
 	var groups []int
 	for _, planned := range plan.Files {
 		link, key := planned.Link, filekey.FromPath(planned.Link.Path)
-		versions, err := s.workingCopy.LookUpVersions(link.Path, plan.revisions[link.Revision], plan.parent)
+		versions, err := s.repo.LookUpVersions(link.Path, plan.revisions[link.Revision], plan.parent)
 		if err != nil {
 			return nil, err
 		}
@@ -195,13 +196,13 @@ func (s *Session) addAttributesFiles(ctx context.Context, plan carryPlan, files 
 			pathsByRevision[revision] = append(pathsByRevision[revision], file.Path)
 		}
 	}
-	attributesFiles, err := s.workingCopy.TrackWithLFS(ctx, plan.parent, pathsByRevision)
+	attributesFiles, err := lfsfiles.TrackWithLFS(ctx, s.repo, plan.parent, pathsByRevision)
 	if err != nil {
 		return nil, err
 	}
 	keysByDirectory := map[string]filekey.Key{}
 	for _, attributesFile := range attributesFiles {
-		previous, err := s.workingCopy.LookUpFile(plan.parent, attributesFile.Path)
+		previous, err := s.repo.LookUpFile(plan.parent, attributesFile.Path)
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -41,7 +41,7 @@ func (s *Session) planCompleteCarry(
 	ctx context.Context, local localCarries, parent oid.ID, paths []string, choice RelatedChoice, references ...api.CarryReference,
 ) (carryPlan, error) {
 	search := referenceSearch{
-		reader: branchReader{workingCopy: s.workingCopy, parent: parent, commitPaths: workcopy.CommitPathCache{}, movedTo: map[string][]string{}},
+		reader: branchReader{repo: s.repo, parent: parent, commitPaths: history.CommitPathCache{}, movedTo: map[string][]string{}},
 		choice: choice, decided: map[filekey.Key]carry.File{},
 		isSearched: map[fileVersion]bool{}, isRequested: map[fileVersion]bool{},
 		referred: map[filekey.Key][]filekey.Key{}, isReferred: map[filekey.Key]bool{},

@@ -37,7 +37,7 @@ func (s *Session) getRelatedChoice(options LockOptions) RelatedChoice {
 	if options.isForRestore {
 		return RelatedOmitted // The restore replaces the carried version.
 	}
-	for _, choice := range []RelatedChoice{options.Related, RelatedChoice(strings.ToLower(s.workingCopy.Config.Get(relatedChoiceKey)))} {
+	for _, choice := range []RelatedChoice{options.Related, RelatedChoice(strings.ToLower(s.repo.Config.Get(relatedChoiceKey)))} {
 		if choice.formatFlag() != "" {
 			return choice
 		}

@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -95,7 +95,7 @@ func describeDropped(files []carry.File) []string {
 	return groupCarriedFiles(files).describe("Dropped from this branch, because you did not edit it:")
 }
 
-// listNewFiles returns the files of the plan that the working copy has not carried yet.
+// ListNewFiles returns the files of the plan that the working copy has not carried yet.
 func (p carryPlan) listNewFiles(carried map[filekey.Key]carry.File) []api.CarriedFile {
 	return slices.DeleteFunc(slices.Clone(p.Files), func(file api.CarriedFile) bool {
 		return carried[filekey.FromPath(file.Link.Path)].Revision == file.Link.Revision
@@ -273,7 +273,7 @@ func refuseBehind(
 // explainConflict returns any error unchanged, except a conflict with files of the plan. Those are
 // on other branches, so merging the user's own branch would not resolve it.
 func (p carryPlan) explainConflict(err error) error {
-	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+	conflict, isConflict := errors.AsType[*rewrite.ConflictError](err)
 	if !isConflict {
 		return err
 	}

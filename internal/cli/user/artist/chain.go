@@ -9,7 +9,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -20,7 +21,7 @@ type ChainResult struct {
 	api.Chain
 	Freshness
 	// Earlier are the commits from before the chain, newest first: imported ones, and those at the file's earlier paths.
-	Earlier []workcopy.FileCommit `json:"earlier"`
+	Earlier []history.FileCommit `json:"earlier"`
 }
 
 // MaxEarlierCommits is the limit on the length of ChainResult.Earlier.
@@ -31,7 +32,7 @@ func (s *Session) parseFile(argument string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if selectors[0].Kind == workcopy.KindDirectory {
+	if selectors[0].Kind == pathspec.KindDirectory {
 		return "", refuse(CodeUsage, explain.FormatName(argument)+" is a directory. Name one file.")
 	}
 	return selectors[0].Path, nil
@@ -64,8 +65,8 @@ func (s *Session) GetLog(ctx context.Context, argument, scope string) (ChainResu
 }
 
 // listEarlierCommits returns the commits that changed the file before its first link.
-func (s *Session) listEarlierCommits(ctx context.Context, chain ChainResult) ([]workcopy.FileCommit, error) {
-	tip, path := s.workingCopy.SharedBase, chain.Path
+func (s *Session) listEarlierCommits(ctx context.Context, chain ChainResult) ([]history.FileCommit, error) {
+	tip, path := s.repo.SharedBase, chain.Path
 	isLink, sourcePaths := map[oid.ID]bool{}, map[oid.ID]string{}
 	// The server sends only valid ids, and the zero id has no history.
 	for _, link := range slices.Backward(chain.Links) {
@@ -80,11 +81,11 @@ func (s *Session) listEarlierCommits(ctx context.Context, chain ChainResult) ([]
 		path = cmp.Or(base.Path, path)
 	}
 	if tip.IsZero() {
-		return []workcopy.FileCommit{}, nil
+		return []history.FileCommit{}, nil
 	}
-	missing, err := s.workingCopy.ListMissingCommits(ctx, tip)
+	missing, err := s.repo.ListMissingCommits(ctx, tip)
 	if err == nil && len(missing) > 0 && chain.IsOffline {
-		return []workcopy.FileCommit{}, nil
+		return []history.FileCommit{}, nil
 	}
 	if err == nil {
 		err = s.fetchCommits(ctx, nil, missing)
@@ -92,9 +93,9 @@ func (s *Session) listEarlierCommits(ctx context.Context, chain ChainResult) ([]
 	if err != nil {
 		return nil, err
 	}
-	commits, err := s.workingCopy.ListFileCommits(ctx, tip, path, sourcePaths, MaxEarlierCommits+1)
-	commits = slices.DeleteFunc(commits, func(commit workcopy.FileCommit) bool { return isLink[commit.Revision] })
-	return append([]workcopy.FileCommit{}, commits[:min(len(commits), MaxEarlierCommits)]...), err
+	commits, err := history.ListFileCommits(ctx, s.repo, tip, path, sourcePaths, MaxEarlierCommits+1)
+	commits = slices.DeleteFunc(commits, func(commit history.FileCommit) bool { return isLink[commit.Revision] })
+	return append([]history.FileCommit{}, commits[:min(len(commits), MaxEarlierCommits)]...), err
 }
 
 func (s *Session) readChain(ctx context.Context, scope, path string) (_ ChainResult, err error) {

@@ -9,7 +9,7 @@ import (
 // downloadWithProgress gets the LFS objects that a checkout of target over source writes, if the user can
 // see its progress. git-lfs shows none inside a checkout. After a failure, the checkout downloads the rest.
 func (s *Session) downloadWithProgress(ctx context.Context, source, target oid.ID) {
-	if s.workingCopy.Progress != nil && source != target {
+	if s.repo.Progress != nil && source != target {
 		_ = s.getCache().DownloadCheckout(ctx, source, target)
 	}
 }

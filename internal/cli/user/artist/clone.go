@@ -10,8 +10,10 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -57,7 +59,7 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	}
 	destination := cmp.Or(options.Destination, origin.Repository)
 	gitURL := origin.GetGitURL(origin.ReplicaURLs[0])
-	if err := workcopy.RemoveKilledClone(ctx, destination); err != nil {
+	if err := checkout.RemoveKilledClone(ctx, destination); err != nil {
 		return SetupResult{}, err
 	}
 	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
@@ -77,8 +79,8 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 		if err != nil {
 			return SetupResult{}, err
 		}
-		source := workcopy.CloneSource{
-			Git: origin.ConfigureGit(workcopy.NewRunner(""), "origin", replicaURL, options.Credentials), Post: newPostFunc(server, replicaURL),
+		source := checkout.CloneSource{
+			Git: origin.ConfigureGit(gitrepo.NewRunner(""), "origin", replicaURL, options.Credentials), Post: newPostFunc(server, replicaURL),
 			URL: gitURL, Branch: options.Branch, Progress: reporter.GetTerminal(),
 		}
 		if err := cloneHistory(ctx, source, destination, options.IsSingleBranch, reporter); err != nil {
@@ -100,7 +102,7 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	defer s.Close()
 	s.useReplica(replicaURL)
 	result.OmittedDirectories, err = s.checkOutDirectories(ctx, options)
-	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
 		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+summarizePaths(blocked.Paths)+", which differ from the server's versions.",
 			"Move or delete them, then run the command again.")
 	}
@@ -114,19 +116,19 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 
 func (s *Session) checkOutHead(ctx context.Context) error {
 	// The session's configuration is from before the sparse checkout.
-	config, err := (gitcli.Runner{Directory: s.workingCopy.Root}).ReadConfig(ctx)
+	config, err := (gitcli.Runner{Directory: s.repo.Root}).ReadConfig(ctx)
 	if err != nil {
 		return err
 	}
-	s.workingCopy.Config = config
+	s.repo.Config = config
 	// The download precedes the check for local files. After a failure, the checkout downloads the rest.
-	_ = s.getCache().DownloadCheckout(ctx, oid.Zero, s.workingCopy.Head)
-	return s.workingCopy.CheckOutHead(ctx)
+	_ = s.getCache().DownloadCheckout(ctx, oid.Zero, s.repo.Head)
+	return checkout.CheckOutHead(ctx, s.repo)
 }
 
 // cloneHistory makes a clone without a checkout.
 func cloneHistory(
-	ctx context.Context, source workcopy.CloneSource, destination string, isSingleBranch bool, reporter Reporter,
+	ctx context.Context, source checkout.CloneSource, destination string, isSingleBranch bool, reporter Reporter,
 ) error {
 	branches, err := source.ListBranches(ctx)
 	if err != nil {
@@ -147,34 +149,34 @@ func cloneHistory(
 }
 
 func markCloneUnfinished(ctx context.Context, directory string) error {
-	workingCopy, err := workcopy.Open(ctx, directory)
+	repo, err := gitrepo.Open(ctx, directory)
 	if err != nil {
 		return err
 	}
-	defer workingCopy.Close()
-	if workingCopy.Head.IsZero() {
+	defer repo.Close()
+	if repo.Head.IsZero() {
 		return nil
 	}
-	return workingCopy.MarkCheckoutUnfinished()
+	return checkout.MarkCheckoutUnfinished(repo)
 }
 
 func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
-	workingCopy, err := workcopy.Open(ctx, directory)
+	repo, err := gitrepo.Open(ctx, directory)
 	if err != nil {
 		return false
 	}
-	defer workingCopy.Close()
-	isRoot := workingCopy.GetRelativePath("") == ""
-	return isRoot && workingCopy.IsCheckoutUnfinished(ctx) && workingCopy.Config.Get("remote.origin.url") == gitURL
+	defer repo.Close()
+	isRoot := repo.GetRelativePath("") == ""
+	return isRoot && checkout.IsCheckoutUnfinished(ctx, repo) && repo.Config.Get("remote.origin.url") == gitURL
 }
 
 // checkOutDirectories returns the top-level directories that it left out.
 func (s *Session) checkOutDirectories(ctx context.Context, options CloneOptions) ([]string, error) {
-	workingCopy := s.workingCopy
-	if workingCopy.Head.IsZero() {
+	repo := s.repo
+	if repo.Head.IsZero() {
 		return nil, nil
 	}
-	isSmall, err := workingCopy.HasAtMostFiles(workingCopy.Head, MaxDefaultCheckout)
+	isSmall, err := checkout.HasAtMostFiles(repo, repo.Head, MaxDefaultCheckout)
 	if err != nil {
 		return nil, err
 	}
@@ -183,20 +185,20 @@ func (s *Session) checkOutDirectories(ctx context.Context, options CloneOptions)
 	}
 	var directories []string
 	for _, argument := range options.Directories {
-		selectors, err := workingCopy.ParseSelectors([]string{strings.TrimLeft(argument, `/\`)})
-		if err != nil || selectors[0].Kind != workcopy.KindDirectory || selectors[0].Path == "" {
+		selectors, err := pathspec.ParseSelectors(repo, []string{strings.TrimLeft(argument, `/\`)})
+		if err != nil || selectors[0].Kind != pathspec.KindDirectory || selectors[0].Path == "" {
 			s.notifyInfo("The repository has no directory " + explain.FormatName(argument) + ".")
 			continue
 		}
 		directories = append(directories, selectors[0].Path)
 	}
-	if err := workingCopy.SetSparseDirectories(ctx, directories); err != nil {
+	if err := checkout.SetSparseDirectories(ctx, repo, directories); err != nil {
 		return nil, err
 	}
 	if err := s.checkOutHead(ctx); err != nil {
 		return nil, err
 	}
-	omitted, err := workingCopy.ListTopDirectories(ctx)
+	omitted, err := checkout.ListTopDirectories(ctx, repo)
 	return slices.DeleteFunc(omitted, func(name string) bool {
 		return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(directory+"/", name+"/") })
 	}), err

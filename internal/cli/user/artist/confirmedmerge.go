@@ -4,12 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 )
 
 // findLastMerge returns the id of the branch's newest unpushed merge commit, or "".
 func (s *Session) findLastMerge(ctx context.Context) (string, error) {
-	merges, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head, "--merges")
+	merges, err := history.ListUnpushed(ctx, s.repo, s.repo.Head, "--merges")
 	if err != nil || len(merges) == 0 {
 		return "", err
 	}
@@ -22,7 +23,7 @@ func (s *Session) recordConfirmedMerge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.ConfirmedMerge = merge })
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.ConfirmedMerge = merge })
 }
 
 // markConfirmedDiscards advises the push of the discards that the user has chosen. Those of any other merge may be

@@ -8,13 +8,17 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfscache"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/oid"
 )
 
 func (s *Session) getCache() lfscache.Cache {
-	return lfscache.Cache{WorkingCopy: s.workingCopy, Server: s.server, StartTransfer: s.reporter.StartTransfer}
+	return lfscache.Cache{WorkingCopy: s.repo, Server: s.server, StartTransfer: s.reporter.StartTransfer}
 }
 
 // Download checks out the directories that arguments name, replaces placeholders, and downloads what a switch to a followed branch needs.
@@ -38,7 +42,7 @@ func (s *Session) addDirectories(ctx context.Context, arguments []string) error 
 	if len(arguments) == 0 {
 		return nil
 	}
-	if s.workingCopy.GetOperationInProgress() != "" || s.workingCopy.IsCheckoutUnfinished(ctx) {
+	if s.repo.GetOperationInProgress() != "" || checkout.IsCheckoutUnfinished(ctx, s.repo) {
 		return s.requireBranch(ctx, "git causal download "+explain.QuotePaths(arguments...))
 	}
 	selectors, err := s.parseSelectors(arguments)
@@ -47,17 +51,17 @@ func (s *Session) addDirectories(ctx context.Context, arguments []string) error 
 	}
 	var directories []string
 	for index, selector := range selectors {
-		if selector.Kind != workcopy.KindDirectory || selector.Path == "" {
+		if selector.Kind != pathspec.KindDirectory || selector.Path == "" {
 			return refuse(CodeUsage, "The repository has no subdirectory "+explain.FormatName(arguments[index])+".")
 		}
 		directories = append(directories, selector.Path)
 	}
-	return explainObstruction(s.workingCopy.CheckOutDirectories(ctx, directories))
+	return explainObstruction(checkout.CheckOutDirectories(ctx, s.repo, directories))
 }
 
 // Prune frees the disk space of LFS objects that the server can supply again.
 func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
-	if s.workingCopy.GetLFSStore().Directory != filepath.Join(s.workingCopy.CommonDirectory, "lfs") {
+	if lfsfiles.GetLFSStore(s.repo).Directory != filepath.Join(s.repo.CommonDirectory, "lfs") {
 		return lfscache.PruneResult{}, refuse(CodeUsage,
 			"Nothing was deleted: other clones may keep unpushed edits in the directory of lfs.storage.")
 	}
@@ -69,7 +73,7 @@ func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
 	if err != nil {
 		return lfscache.PruneResult{}, err
 	}
-	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	kept, err := history.ListKeptRefs(ctx, s.repo.Git)
 	if err != nil {
 		return lfscache.PruneResult{}, err
 	}
@@ -83,11 +87,11 @@ func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
 
 // prefetchContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
 func (s *Session) prefetchContents(ctx context.Context, fetchedTips map[string]oid.ID) {
-	if !s.workingCopy.IsBlobless() || s.workingCopy.Head.IsZero() || s.workingCopy.IsCheckoutUnfinished(ctx) {
+	if !gittransfer.IsBlobless(s.repo) || s.repo.Head.IsZero() || checkout.IsCheckoutUnfinished(ctx, s.repo) {
 		return
 	}
 	_, err := s.getCache().Prefetch(ctx, fetchedTips)
-	if err != nil && !errors.Is(err, workcopy.ErrSparsePatterns) {
+	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
 		s.notifyInfo("The files of other branches were not downloaded: "+err.Error(),
 			"Before you work offline, run:  git causal download")
 	}

@@ -11,7 +11,8 @@ import (
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/conversion"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/gitattr"
 )
 
@@ -20,10 +21,10 @@ var plainExtensionPattern = regexp.MustCompile(`^\.\w+$`)
 
 // refuseCorruptions refuses a submit of binary files that Git converts as text, among changes and the user's unpushed commits.
 // Staging leaves the working file intact, so it also shows what a commit has lost.
-func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, changes []workcopy.Change) error {
+func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, changes []snapshot.Change) error {
 	paths := mapSlice(changes, getChangedPath)
-	if head := s.workingCopy.Head; head != s.workingCopy.SharedBase && !head.IsZero() {
-		differences, err := s.workingCopy.ListOwnDifferences(ctx, head)
+	if head := s.repo.Head; head != s.repo.SharedBase && !head.IsZero() {
+		differences, err := snapshot.ListOwnDifferences(ctx, s.repo, head)
 		if err != nil {
 			return err
 		}
@@ -32,23 +33,23 @@ func (s *Session) refuseCorruptions(ctx context.Context, options SubmitOptions, 
 		}
 	}
 	paths = listDistinct(paths)
-	corruptions, err := s.workingCopy.FindCorruptions(ctx, paths)
+	corruptions, err := snapshot.FindCorruptions(ctx, s.repo, paths)
 	if err != nil {
 		return err
 	}
 	if len(corruptions) > 0 {
-		return explainCorruptions(corruptions, options, s.workingCopy.GetRelativePath)
+		return explainCorruptions(corruptions, options, s.repo.GetRelativePath)
 	}
 	isUnstaged := map[string]bool{}
 	for _, change := range changes {
-		isUnstaged[change.Path] = change.IsUnstaged()
+		isUnstaged[change.Path] = change.IsUnstaged
 	}
-	paths, err = s.workingCopy.ListConvertedFiles(ctx, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
+	paths, err = snapshot.ListConvertedFiles(ctx, s.repo, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
 	if err != nil || len(paths) == 0 {
 		return err
 	}
 	return refuse(CodeLocalEdits, "Git converted line ends in the binary content of "+summarizePaths(paths)+" when it was staged. "+corruptionConsequence,
-		"Stage its exact bytes, and submit again:  "+formatRestageCommand(paths, nil, options, s.workingCopy.GetRelativePath))
+		"Stage its exact bytes, and submit again:  "+formatRestageCommand(paths, nil, options, s.repo.GetRelativePath))
 }
 
 const corruptionConsequence = "Nothing was committed or pushed."
@@ -69,7 +70,7 @@ func explainCorruptions(corruptions map[string]conversion.Corruption, options Su
 	var causes, advice, attributesPaths []string
 	for _, filePath := range paths {
 		corruption := corruptions[filePath]
-		attributesPath, pattern := getOwnAttributesPath(filePath), workcopy.FormatAttributesPattern(filePath)
+		attributesPath, pattern := getOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)
 		if extension := path.Ext(filePath); corruption.Override == conversion.AutomaticText && plainExtensionPattern.MatchString(extension) {
 			pattern = "*" + extension
 		}

@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -28,12 +29,12 @@ func (s *Session) addDirectorySidecars(ctx context.Context, plan carryPlan, file
 	// A directory that the other branch moved keeps its GUID at the old path here, and no GUID may occur twice.
 	isUsedGUID := map[string]bool{}
 	for directory := range hasDelete {
-		sidecars, err := s.workingCopy.ListSidecars(plan.parent, directory)
+		sidecars, err := s.repo.ListSidecars(plan.parent, directory)
 		if err != nil {
 			return nil, err
 		}
 		for _, sidecar := range sidecars {
-			isUsedGUID[s.workingCopy.ReadGUID(ctx, sidecar)] = true
+			isUsedGUID[snapshot.ReadGUID(ctx, s.repo, sidecar)] = true
 		}
 	}
 	for _, directory := range slices.Sorted(maps.Keys(createdIndexes)) {
@@ -44,7 +45,7 @@ func (s *Session) addDirectorySidecars(ctx context.Context, plan carryPlan, file
 			return nil, err
 		}
 		for _, sidecar := range sidecars {
-			if guid := s.workingCopy.ReadGUID(ctx, sidecar); guid == "" || isUsedGUID[guid] {
+			if guid := snapshot.ReadGUID(ctx, s.repo, sidecar); guid == "" || isUsedGUID[guid] {
 				continue
 			}
 			file := carry.File{
@@ -64,7 +65,7 @@ func (s *Session) addDirectorySidecars(ctx context.Context, plan carryPlan, file
 // They can be in a later commit than the directory's first asset, as that asset's own can.
 func (s *Session) findDirectorySidecars(
 	plan carryPlan, created []carry.File, directory string,
-) (carry.File, []workcopy.File, error) {
+) (carry.File, []gitrepo.File, error) {
 	hasSameRevision := func(left, right carry.File) bool { return left.Revision == right.Revision }
 	for _, file := range slices.CompactFunc(created, hasSameRevision) {
 		sidecars, err := s.listMissingSidecars(plan.parent, plan.revisions[file.Revision], directory)
@@ -77,16 +78,16 @@ func (s *Session) findDirectorySidecars(
 
 // listMissingSidecars returns the sidecars of directory that revision has and parent lacks, except those whose
 // path has an uncommitted new file.
-func (s *Session) listMissingSidecars(parent, revision oid.ID, directory string) ([]workcopy.File, error) {
-	sidecars, err := s.workingCopy.ListSidecars(revision, directory)
-	var missing []workcopy.File
+func (s *Session) listMissingSidecars(parent, revision oid.ID, directory string) ([]gitrepo.File, error) {
+	sidecars, err := s.repo.ListSidecars(revision, directory)
+	var missing []gitrepo.File
 	for _, sidecar := range sidecars {
-		versions, err := s.workingCopy.LookUpVersions(sidecar.Path, parent, s.workingCopy.Head)
+		versions, err := s.repo.LookUpVersions(sidecar.Path, parent, s.repo.Head)
 		if err != nil {
 			return nil, err
 		}
 		// applyCarry reports a committed version as a conflict, and keeps it.
-		if versions[0].IsAbsent() && (!versions[1].IsAbsent() || !s.workingCopy.IsOnDisk(sidecar.Path)) {
+		if versions[0].IsAbsent() && (!versions[1].IsAbsent() || !s.repo.IsOnDisk(sidecar.Path)) {
 			missing = append(missing, sidecar)
 		}
 	}
@@ -123,22 +124,22 @@ func (l localFiles) addDirectorySidecars(isCreatedOrDeleted map[string]bool, isI
 }
 
 // selectDirectorySidecars extends isSelected to the sidecars of the directories that the selected changes create or empty.
-func (s *Session) selectDirectorySidecars(changes []workcopy.Change, isSelected func(path string) bool) (func(path string) bool, error) {
+func (s *Session) selectDirectorySidecars(changes []snapshot.Change, isSelected func(path string) bool) (func(path string) bool, error) {
 	selected, isCreatedOrDeleted := localFiles{}, map[string]bool{}
 	for _, change := range changes {
 		if isCreatedOrDeleted[change.Path] = false; isSelected(change.Path) {
 			selected.add(change.Path)
 		}
 		if _, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path)); isSidecar && !isSelected(change.Path) {
-			committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+			committed, err := s.repo.LookUpFile(s.repo.Head, change.Path)
 			if err != nil {
 				return nil, err
 			}
-			isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.workingCopy.IsOnDisk(change.Path)
+			isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.repo.IsOnDisk(change.Path)
 		}
 	}
 	explicit := maps.Clone(selected)
-	selected.addDirectorySidecars(isCreatedOrDeleted, func(sidecarPath string) bool { return !s.workingCopy.IsOnDisk(sidecarPath) })
+	selected.addDirectorySidecars(isCreatedOrDeleted, func(sidecarPath string) bool { return !s.repo.IsOnDisk(sidecarPath) })
 	return func(path string) bool { return isSelected(path) || selected.hasPath(path) && !explicit.hasPath(path) }, nil
 }
 

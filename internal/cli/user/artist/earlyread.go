@@ -10,7 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 )
 
 // maxEarlyReplyAge is how long an early reply can stand for a new one.
@@ -117,7 +117,7 @@ func (e *earlyReads) getChain(ctx context.Context, query client.ChainQuery) (api
 
 // knownLocks is what the clone knew of the user's locks before it asked the server for them.
 type knownLocks struct {
-	ledger   lockview.Ledger
+	ledger   localstate.Ledger
 	lfsLocks map[string]string
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/checkout"
 )
 
 // EditResult is the result of Edit.
@@ -22,11 +23,11 @@ func (s *Session) Edit(_ context.Context, arguments []string) (EditResult, error
 	if err != nil {
 		return result, err
 	}
-	if err := s.workingCopy.MakeWritable(request.Paths); err != nil {
+	if err := checkout.MakeWritable(s.repo, request.Paths); err != nil {
 		return result, err
 	}
 	for _, path := range request.Paths {
-		if s.workingCopy.IsOnDisk(path) {
+		if s.repo.IsOnDisk(path) {
 			result.Paths = append(result.Paths, path)
 		}
 	}

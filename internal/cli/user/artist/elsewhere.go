@@ -9,23 +9,24 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/filekey"
 )
 
-// describeSender returns what the credential helper tells the server about workingCopy.
-func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote) (api.Sender, error) {
+// describeSender returns what the credential helper tells the server about repo.
+func describeSender(ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote) (api.Sender, error) {
 	// A ledger that cannot be read sends no release either, and must not stop a fetch.
-	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
+	ledger, _ := localstate.NewStore(repo.CommonDirectory).ReadLedger()
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
 	sender.ReplicaMicroseconds = origin.ReplicaMicroseconds.Load()
-	name := workingCopy.GetOperationBranch()
-	sender.Upstream = cmp.Or(workingCopy.GetUpstream(name), name)
-	isConnected, err := isConnectedBranch(ctx, workingCopy, name, "")
+	name := repo.GetOperationBranch()
+	sender.Upstream = cmp.Or(repo.GetUpstream(name), name)
+	isConnected, err := isConnectedBranch(ctx, repo, name, "")
 	switch {
-	case workingCopy.Branch == "":
+	case repo.Branch == "":
 		sender.NewBranch = "HEAD"
 		if isConnected {
 			sender.Upstream = name
@@ -33,11 +34,11 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	case !isConnected:
 		sender.NewBranch = name
 	}
-	if workingCopy.Branch != "" && workingCopy.GetUpstream(name) != name && (isConnected || !workingCopy.TrackingTip.IsZero()) {
+	if repo.Branch != "" && repo.GetUpstream(name) != name && (isConnected || !repo.TrackingTip.IsZero()) {
 		sender.Branch = name
 	}
-	if err == nil && !isConnected && workingCopy.GetUpstream(name) == "" {
-		sender.BranchesAtBase, err = workingCopy.ListBranchesAt(ctx, workingCopy.SharedBase, name)
+	if err == nil && !isConnected && repo.GetUpstream(name) == "" {
+		sender.BranchesAtBase, err = history.ListBranchesAt(ctx, repo, repo.SharedBase, name)
 	}
 	return sender, err
 }
@@ -72,7 +73,7 @@ func (s *Session) refuseEditsHeldElsewhere(ctx context.Context, locks []api.Lock
 	if len(locks) == 0 {
 		return false, nil
 	}
-	isUnpushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	isUnpushed, err := s.findUnpushedFiles(ctx, s.repo.Branch)
 	if err != nil {
 		return false, err
 	}
@@ -102,7 +103,7 @@ func (s *Session) refuseEditsHeldElsewhere(ctx context.Context, locks []api.Lock
 		// An edit and its revert leave no change, but each appends a link.
 		isEdit := !report.IsSafeToPush || changes.getChange(report.Path) == ChangeNone
 		if report.State == StateElsewhere && isEdit {
-			refusals = append(refusals, explain.RefuseLockHeldElsewhere(report.Lock, s.workingCopy.Branch, nil))
+			refusals = append(refusals, explain.RefuseLockHeldElsewhere(report.Lock, s.repo.Branch, nil))
 			paths = append(paths, report.Path)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 // If setup fails, the command runs without it, and the next command repeats the attempt.
 func OpenWithSetup(ctx context.Context, directory string, reporter Reporter) (*Session, error) {
 	s, err := Open(ctx, directory, reporter)
-	if err != nil || !needsFirstSetup(s.workingCopy) {
+	if err != nil || !needsFirstSetup(s.repo) {
 		return s, err
 	}
 	s.Close()
@@ -41,20 +41,20 @@ func OpenWithSetup(ctx context.Context, directory string, reporter Reporter) (*S
 	return openAs(ctx, directory, s.credentials, reporter)
 }
 
-func needsFirstSetup(workingCopy *workcopy.Copy) bool {
-	_, statError := os.Stat(filepath.Join(workingCopy.CommonDirectory, unfinishedSetupName))
-	return workingCopy.Config.Get(autoSetupKey) != "false" && (workingCopy.Config.Get(remote.ReplicaKey) == "" || statError == nil)
+func needsFirstSetup(repo *gitrepo.Repository) bool {
+	_, statError := os.Stat(filepath.Join(repo.CommonDirectory, unfinishedSetupName))
+	return repo.Config.Get(autoSetupKey) != "false" && (repo.Config.Get(remote.ReplicaKey) == "" || statError == nil)
 }
 
 // runFirstSetup holds a lock, because an editor starts several commands at once, and Git fails a concurrent write of its configuration.
 func (s *Session) runFirstSetup(ctx context.Context, directory string) error {
-	markerPath := filepath.Join(s.workingCopy.CommonDirectory, unfinishedSetupName)
+	markerPath := filepath.Join(s.repo.CommonDirectory, unfinishedSetupName)
 	fileLock := flock.New(markerPath+".lock", flock.SetPermissions(0o666))
 	if _, err := fileLock.TryLockContext(ctx, setupLockInterval); err != nil {
 		return err
 	}
 	defer fileLock.Close()
-	current, err := workcopy.Open(ctx, directory)
+	current, err := gitrepo.Open(ctx, directory)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/git/oid"
 )
@@ -14,10 +16,10 @@ import (
 // FollowMergedBranches starts a command in a clone that follows only some branches. It follows those whose commits
 // the user has fetched by id or tag. Without a remote-tracking ref they count as unpushed, and may be rewritten.
 func (s *Session) FollowMergedBranches(ctx context.Context) error {
-	if !remote.IsFollowingSome(s.workingCopy.Config, s.workingCopy.Remote) {
+	if !remote.IsFollowingSome(s.repo.Config, s.repo.Remote) {
 		return nil
 	}
-	tips := slices.DeleteFunc([]oid.ID{s.workingCopy.Head, s.workingCopy.GetMergeHead()}, func(tip oid.ID) bool {
+	tips := slices.DeleteFunc([]oid.ID{s.repo.Head, s.repo.GetMergeHead()}, func(tip oid.ID) bool {
 		return tip.IsZero() || tip == s.base
 	})
 	for isSearched := map[oid.ID]bool{}; len(tips) > 0; {
@@ -30,13 +32,13 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 			break
 		}
 		isSearched[commit] = true
-		branch, err := s.workingCopy.FindServerBranch(ctx, commit)
+		branch, err := gittransfer.FindServerBranch(ctx, s.repo, commit)
 		if err != nil {
 			return err
 		}
 		if branch == "" {
 			// Its branch was deleted or rewound. The search is not repeated for each of its ancestors.
-			ancestors, err := s.workingCopy.ListUntrackedCommits(ctx, commit)
+			ancestors, err := gittransfer.ListUntrackedCommits(ctx, s.repo, commit)
 			if err != nil {
 				return err
 			}
@@ -49,7 +51,7 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 			return err
 		}
 		s.notifyInfo("This clone now follows branch " + explain.FormatName(branch) + ", because you have commits of it.")
-		if s.base, err = s.workingCopy.FindBaseRevision(ctx); err != nil {
+		if s.base, err = history.FindBaseRevision(ctx, s.repo); err != nil {
 			return err
 		}
 	}
@@ -59,15 +61,15 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 // listPossiblyFetched returns the ancestors of tips that no remote-tracking ref has, newest first. The user's own
 // commits may be from another clone. Their carries are omitted, since the server has those on a private branch.
 func (s *Session) listPossiblyFetched(ctx context.Context, tips []oid.ID) ([]oid.ID, error) {
-	untracked, err := s.workingCopy.ListUntrackedCommits(ctx, tips...)
+	untracked, err := gittransfer.ListUntrackedCommits(ctx, s.repo, tips...)
 	var commits []oid.ID
 	for _, id := range untracked {
-		commit, err := s.workingCopy.ReadCommit(id)
+		commit, err := s.repo.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
 		if carry.IsCarryCommit(commit) {
-			ownEmail, err := s.workingCopy.GetCommitterEmail(ctx)
+			ownEmail, err := history.GetCommitterEmail(ctx, s.repo)
 			if err != nil {
 				return nil, err
 			}

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -22,11 +23,11 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 			return "", err
 		}
 	}
-	workingCopy, origin, err := openClone(ctx, "")
+	repo, origin, err := openClone(ctx, "")
 	if err != nil {
 		return "", err
 	}
-	defer workingCopy.Close()
+	defer repo.Close()
 	given := remote.ParseCredentials(message)
 	switch action {
 	case "get":
@@ -35,7 +36,7 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 			return "quit=1\n", refuse(CodeUsage, "The remotes of this clone have changed, and Git LFS still used its former URL.",
 				"Repeat the command, which then uses the new one.")
 		}
-		return getCredentialReply(ctx, workingCopy, origin, given.User)
+		return getCredentialReply(ctx, repo, origin, given.User)
 	case "erase":
 		return "", origin.EraseCredentials(ctx, given)
 	case "store":
@@ -51,9 +52,9 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 
 // getCredentialReply prompts if it finds no token, because the answer to Git's own prompt would lack the sender.
 func getCredentialReply(
-	ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, user string,
+	ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, user string,
 ) (string, error) {
-	credentials, base, err := findCredentialsAndBase(ctx, workingCopy, origin, remote.Credentials{User: user}, true)
+	credentials, base, err := findCredentialsAndBase(ctx, repo, origin, remote.Credentials{User: user}, true)
 	if errors.Is(err, remote.ErrNoCredentials) {
 		return "", nil
 	}
@@ -64,13 +65,13 @@ func getCredentialReply(
 		return remote.FormatCredentials(credentials.User, credentials.Token), nil
 	}
 	// git-lfs has already chosen its URL, so a failover helps its next attempt.
-	if _, err := selectReplica(ctx, origin, workingCopy.Remote, credentials); err != nil {
+	if _, err := selectReplica(ctx, origin, repo.Remote, credentials); err != nil {
 		return "", err
 	}
-	sender, err := describeSender(ctx, workingCopy, origin)
-	if err == nil && sender.NewBranch != "" && !workingCopy.TrackingTip.IsZero() && base == workingCopy.SharedBase {
+	sender, err := describeSender(ctx, repo, origin)
+	if err == nil && sender.NewBranch != "" && !repo.TrackingTip.IsZero() && base == repo.SharedBase {
 		// base is only the merge base with another branch of the same name.
-		base, err = workingCopy.FindForkPoint(ctx, workingCopy.Head)
+		base, err = history.FindForkPoint(ctx, repo, repo.Head)
 	}
 	return origin.FormatCredentialsWithSender(credentials, formatID(base), sender), err
 }

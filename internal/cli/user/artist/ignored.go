@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 )
 
 // refuseIgnoredFiles refuses selectors that name an ignored file, which the commit would omit.
-func (s *Session) refuseIgnoredFiles(ctx context.Context, selectors []workcopy.Selector) error {
-	paths, err := s.workingCopy.ListIgnoredFiles(ctx, selectors)
+func (s *Session) refuseIgnoredFiles(ctx context.Context, selectors []pathspec.Selector) error {
+	paths, err := snapshot.ListIgnoredFiles(ctx, s.repo, selectors)
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -19,8 +20,8 @@ func (s *Session) refuseIgnoredFiles(ctx context.Context, selectors []workcopy.S
 
 // listIgnoredObstacles returns the ignored files that selectors name and that a sync would overwrite: the tip of
 // branch or a chain's head has their path. Any other ignored file may be private, and must not be uploaded.
-func (s *Session) listIgnoredObstacles(ctx context.Context, branch api.Branch, selectors []workcopy.Selector) ([]string, error) {
-	paths, err := s.workingCopy.ListIgnoredFiles(ctx, selectors)
+func (s *Session) listIgnoredObstacles(ctx context.Context, branch api.Branch, selectors []pathspec.Selector) ([]string, error) {
+	paths, err := snapshot.ListIgnoredFiles(ctx, s.repo, selectors)
 	if err != nil || len(paths) == 0 {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func (s *Session) listIgnoredObstacles(ctx context.Context, branch api.Branch, s
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.workingCopy.LookUpFiles(tip, paths)
+	files, err := s.repo.LookUpFiles(tip, paths)
 	var obstacles []string
 	for index, file := range files {
 		if head := statuses[index].Head; !file.IsAbsent() || (head != nil && head.Content != "") {

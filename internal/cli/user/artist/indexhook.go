@@ -5,16 +5,17 @@ import (
 	"errors"
 	"path/filepath"
 
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // installIndexHook leaves a core.hooksPath alone, which other clones may share.
-func installIndexHook(ctx context.Context, workingCopy *workcopy.Copy, reporter Reporter) error {
+func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter Reporter) error {
 	program, err := findProgram()
 	isInstalled := false
-	if err == nil && workingCopy.Config.Get("core.hookspath") == "" {
-		isInstalled, err = worktree.InstallHook(filepath.Join(workingCopy.CommonDirectory, "hooks"), program)
+	if err == nil && repo.Config.Get("core.hookspath") == "" {
+		isInstalled, err = worktree.InstallHook(filepath.Join(repo.CommonDirectory, "hooks"), program)
 	}
 	if err != nil {
 		return err
@@ -23,24 +24,24 @@ func installIndexHook(ctx context.Context, workingCopy *workcopy.Copy, reporter 
 		reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone has its own Git hooks, so an edit that you save over a placeholder " +
 			"and stage with Git may go undetected.\nTo change that, add this line to " + worktree.HookName + ":  git causal " + worktree.HookSubcommand})
 	}
-	if workingCopy.Config.Get("core.splitindex") == "" {
+	if repo.Config.Get("core.splitindex") == "" {
 		return nil
 	}
-	return workingCopy.Git.WriteConfig(ctx, "core.splitindex", "false") // Package worktree reads only the index file itself.
+	return repo.Git.WriteConfig(ctx, "core.splitindex", "false") // Package worktree reads only the index file itself.
 }
 
 // RunIndexHook serves the hook that setup installs.
 func RunIndexHook(ctx context.Context, reporter Reporter) error {
-	workingCopy, err := workcopy.Open(ctx, "")
+	repo, err := gitrepo.Open(ctx, "")
 	if err != nil {
 		return err
 	}
-	defer workingCopy.Close()
-	return errors.Join(workingCopy.RecordIndex(ctx), overrideLaterLFSURLs(ctx, workingCopy, reporter))
+	defer repo.Close()
+	return errors.Join(snapshot.RecordIndex(ctx, repo), overrideLaterLFSURLs(ctx, repo, reporter))
 }
 
 // RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
 func (s *Session) RecordIndex(ctx context.Context) {
-	_ = s.workingCopy.RecordIndex(ctx)
-	_ = overrideLaterLFSURLs(ctx, s.workingCopy, s.reporter)
+	_ = snapshot.RecordIndex(ctx, s.repo)
+	_ = overrideLaterLFSURLs(ctx, s.repo, s.reporter)
 }

@@ -10,7 +10,9 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -21,38 +23,38 @@ const maxCommandPaths = 5
 // listUnchosenChanges returns the result of ListUnconfirmedChanges, other than those that isNamed accepts.
 // The user has also chosen a delete that is half of a move of theirs, and the sidecar of a file that they have changed.
 func (s *Session) listUnchosenChanges(
-	ctx context.Context, changes []workcopy.Change, isNamed func(path string) bool,
-) ([]workcopy.Change, error) {
-	unconfirmed, err := s.workingCopy.ListUnconfirmedChanges(ctx, changes)
-	unconfirmed = slices.DeleteFunc(unconfirmed, func(change workcopy.Change) bool { return isNamed(change.Path) })
-	if err != nil || !slices.ContainsFunc(unconfirmed, func(change workcopy.Change) bool { return change.IsMissing }) {
+	ctx context.Context, changes []snapshot.Change, isNamed func(path string) bool,
+) ([]snapshot.Change, error) {
+	unconfirmed, err := snapshot.ListUnconfirmedChanges(ctx, s.repo, changes)
+	unconfirmed = slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool { return isNamed(change.Path) })
+	if err != nil || !slices.ContainsFunc(unconfirmed, func(change snapshot.Change) bool { return change.IsMissing }) {
 		return unconfirmed, err
 	}
-	isUnconfirmed := workcopy.MatchFiles(mapSlice(unconfirmed, getChangedPath))
+	isUnconfirmed := pathspec.MatchFiles(mapSlice(unconfirmed, getChangedPath))
 	chosenPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), isUnconfirmed)
-	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
-	isMoved := workcopy.MatchFiles(moves.ListConnected(workcopy.MatchFiles(chosenPaths)))
-	isDeleted := workcopy.MatchFiles(slices.DeleteFunc(chosenPaths, s.workingCopy.IsOnDisk))
-	return slices.DeleteFunc(unconfirmed, func(change workcopy.Change) bool {
+	moves, err := snapshot.ListUncommittedMoves(ctx, s.repo)
+	isMoved := pathspec.MatchFiles(moves.ListConnected(pathspec.MatchFiles(chosenPaths)))
+	isDeleted := pathspec.MatchFiles(slices.DeleteFunc(chosenPaths, s.repo.IsOnDisk))
+	return slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool {
 		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
 		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
 	}), err
 }
 
-func getChangedPath(change workcopy.Change) string { return change.Path }
+func getChangedPath(change snapshot.Change) string { return change.Path }
 
 // matchNamedFiles accepts the files that selectors name one by one, and those of a named directory that is not on disk.
-func (s *Session) matchNamedFiles(selectors []workcopy.Selector) func(path string) bool {
-	return workcopy.NewMatcher(slices.DeleteFunc(slices.Clone(selectors), func(selector workcopy.Selector) bool {
-		_, err := s.workingCopy.GetWorktree().Lstat(selector.Path)
-		return selector.Kind == workcopy.KindGlob || (selector.Kind == workcopy.KindDirectory && worktree.MayExist(err))
+func (s *Session) matchNamedFiles(selectors []pathspec.Selector) func(path string) bool {
+	return pathspec.NewMatcher(slices.DeleteFunc(slices.Clone(selectors), func(selector pathspec.Selector) bool {
+		_, err := s.repo.GetWorktree().Lstat(selector.Path)
+		return selector.Kind == pathspec.KindGlob || (selector.Kind == pathspec.KindDirectory && worktree.MayExist(err))
 	})).Match
 }
 
 // formatPathspecs returns the arguments that make a Git command take exactly paths, however many they are.
 func (s *Session) formatPathspecs(paths []string) string {
 	if len(paths) > maxCommandPaths {
-		if file, err := s.workingCopy.StorePathspecs(paths); err == nil {
+		if file, err := snapshot.StorePathspecs(s.repo, paths); err == nil {
 			return "--pathspec-file-nul --pathspec-from-file=" + shellescape.Quote(file)
 		}
 	}
@@ -78,18 +80,18 @@ func removeNestedPaths(paths []string) []string {
 
 // describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
 // confirms them if staging cannot. If it is "", a submit of only changes does.
-func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitCommand string) ([]string, error) {
-	obstacles, err := s.workingCopy.ListRestoreObstacles(changes)
+func (s *Session) describeUnchosenChanges(changes []snapshot.Change, submitCommand string) ([]string, error) {
+	obstacles, err := snapshot.ListRestoreObstacles(s.repo, changes)
 	if err != nil {
 		return nil, err
 	}
 	// Only a missing file is restored. The stash saves each other one before it puts back the version of HEAD.
 	paths := mapSlice(changes, getChangedPath)
 	var undoCommands []string
-	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !s.workingCopy.IsOnDisk(path) }); len(present) > 0 {
+	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !s.repo.IsOnDisk(path) }); len(present) > 0 {
 		undoCommands = append(undoCommands, "git stash push --include-untracked "+s.formatPathspecs(removeNestedPaths(present)))
 	}
-	if missing := slices.DeleteFunc(slices.Clone(paths), s.workingCopy.IsOnDisk); len(missing) > 0 {
+	if missing := slices.DeleteFunc(slices.Clone(paths), s.repo.IsOnDisk); len(missing) > 0 {
 		undoCommands = append(undoCommands, "git restore --staged --worktree "+s.formatPathspecs(removeNestedPaths(missing)))
 	}
 	undoCommand := strings.Join(undoCommands, " && ")
@@ -100,9 +102,9 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitComma
 	}
 	confirmCommand := "git add --sparse " + s.formatPathspecs(paths)
 	// Staging confirms nothing that the interrupted command may have staged itself.
-	if s.workingCopy.HasUnfinishedWrite() {
+	if checkout.HasUnfinishedWrite(s.repo) {
 		confirmCommand = cmp.Or(submitCommand,
-			`git causal submit -m "Describe the change" `+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...))
+			`git causal submit -m "Describe the change" `+explain.QuotePaths(mapSlice(paths, s.repo.GetRelativePath)...))
 	}
 	return []string{
 		"An interrupted switch, pull or update can leave changes such as those to " + describePaths(paths) +
@@ -116,19 +118,19 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change, submitComma
 func (s *Session) formatConfirmedSubmit(options SubmitOptions, paths []string) string {
 	selection, suffix := options.Paths, ""
 	if len(selection) == 0 {
-		selection = []string{s.workingCopy.GetRelativePath(".")}
+		selection = []string{s.repo.GetRelativePath(".")}
 		if options.Land { // With that path, --land would also publish the carries of files that are not held.
 			suffix = " && " + options.formatCommand()
 			options.Land, options.KeepLocks = false, true
 		}
 	}
-	options.Paths = slices.Concat(selection, mapSlice(paths, s.workingCopy.GetRelativePath))
+	options.Paths = slices.Concat(selection, mapSlice(paths, s.repo.GetRelativePath))
 	return options.formatCommitCommand() + suffix
 }
 
 // refuseUnchosenChanges refuses to commit what an unfinished checkout may have left, unless selectors name it.
 func (s *Session) refuseUnchosenChanges(
-	ctx context.Context, options SubmitOptions, changes []workcopy.Change, selectors []workcopy.Selector,
+	ctx context.Context, options SubmitOptions, changes []snapshot.Change, selectors []pathspec.Selector,
 ) error {
 	unchosen, err := s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(selectors))
 	isSelected := newFilter(selectors).Match
@@ -147,15 +149,15 @@ func (s *Session) refuseUnchosenChanges(
 // refuseUnchosenPaths precedes advice to commit paths, which would also commit what an unfinished checkout has left there.
 func (s *Session) refuseUnchosenPaths(ctx context.Context, paths []string, alternatives ...string) error {
 	unchosen, err := s.scanUnchosenChanges(ctx)
-	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), workcopy.MatchFiles(paths)) {
+	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), pathspec.MatchFiles(paths)) {
 		return err
 	}
 	lines, err := s.describeUnchosenChanges(unchosen, "")
 	return cmp.Or[error](err, refuse(CodeLocalEdits, append(lines, alternatives...)...))
 }
 
-func (s *Session) scanUnchosenChanges(ctx context.Context) ([]workcopy.Change, error) {
-	changes, err := s.workingCopy.ListChanges(ctx)
+func (s *Session) scanUnchosenChanges(ctx context.Context) ([]snapshot.Change, error) {
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +173,7 @@ func (s *Session) markUnchosenChanges(ctx context.Context, reports []FileReport)
 	if err != nil || len(unchosen) == 0 {
 		return err
 	}
-	isUnchosen := workcopy.MatchFiles(mapSlice(unchosen, getChangedPath))
+	isUnchosen := pathspec.MatchFiles(mapSlice(unchosen, getChangedPath))
 	for index := range reports {
 		if report := &reports[index]; isUnchosen(report.Path) && report.State != StateBehind {
 			report.IsSafeToEdit, report.IsSafeToPush = false, false

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -18,7 +20,7 @@ func (s *Session) fetchVisibleTip(ctx context.Context, branch api.Branch, isStal
 	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch.Name))
+	return s.repo.ResolveCommit(ctx, s.repo.GetTrackingRef(branch.Name))
 }
 
 // mergeSubmit returns the commit that lands commit on tip, the fetched tip of branch: a merge with the parents tip
@@ -36,7 +38,7 @@ func (s *Session) mergeSubmit(ctx context.Context, branch api.Branch, isStale bo
 			}
 		}
 	}
-	switch base, err := s.workingCopy.FindMergeBase(ctx, commit, tip); {
+	switch base, err := s.repo.FindMergeBase(ctx, commit, tip); {
 	case err != nil:
 		return oid.Zero, err
 	case base == tip || (base == commit && isStale): // Only the server knows whose provisional push has added commit.
@@ -44,7 +46,7 @@ func (s *Session) mergeSubmit(ctx context.Context, branch api.Branch, isStale bo
 	case base == commit:
 		return tip, nil
 	}
-	merge, err := s.workingCopy.MergeCommits(ctx, commit, tip)
+	merge, err := rewrite.MergeCommits(ctx, s.repo, commit, tip)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -56,7 +58,7 @@ func (s *Session) mergeSubmit(ctx context.Context, branch api.Branch, isStale bo
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.CommitSubmitMerge(ctx, merge, resolution)
+	return rewrite.CommitSubmitMerge(ctx, s.repo, merge, resolution)
 }
 
 func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
@@ -66,7 +68,7 @@ func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
 
 // refuseRewrittenSubmit is refuseRewrittenBranch for the commits of a submit by stock Git, which moves no remote-tracking ref.
 func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit, tip oid.ID, options SubmitOptions) error {
-	dropped, err := s.workingCopy.FindDroppedCommits(ctx, tip)
+	dropped, err := history.FindDroppedCommits(ctx, s.repo, tip)
 	if err != nil || dropped.Tip.IsZero() {
 		return err
 	}
@@ -75,13 +77,13 @@ func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, 
 
 // refuseDroppedCommit asks what to do about landed, a commit that branch keeps and that the submitted commit does not descend from.
 func (s *Session) refuseDroppedCommit(ctx context.Context, branch api.Branch, landed, commit oid.ID, options SubmitOptions, reasons ...string) error {
-	lines := append([]string{describeDroppedCommits(branch, workcopy.DroppedCommits{Tip: landed}) + " Nothing was pushed."}, reasons...)
+	lines := append([]string{describeDroppedCommits(branch, history.DroppedCommits{Tip: landed}) + " Nothing was pushed."}, reasons...)
 	lines = append(lines, mergeDroppedCure+options.formatCommand())
 	// A squash of HEAD onto landed would publish a withheld carry, or repeat the pushed commits that landed lacks.
-	boundary, err := s.workingCopy.ListPushedBoundary(ctx, commit)
-	canSquash := commit == s.workingCopy.Head && len(boundary) == 1
+	boundary, err := gittransfer.ListPushedBoundary(ctx, s.repo, commit)
+	canSquash := commit == s.repo.Head && len(boundary) == 1
 	if canSquash {
-		canSquash, err = s.workingCopy.IsAncestor(ctx, boundary[0], landed)
+		canSquash, err = s.repo.IsAncestor(ctx, boundary[0], landed)
 	}
 	if err != nil {
 		return err

@@ -9,8 +9,12 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -23,19 +27,19 @@ const squashTrailer = "Causal-Squash: "
 
 // landSubmission is landRecordedCommit, with api.PushOptionLand if the user chose each edit that needs it. Few
 // submits need the option, so only a refused one asks the server for those edits.
-func (s *Session) landSubmission(ctx context.Context, submitted submission, request workcopy.PushRequest, options SubmitOptions) (oid.ID, error) {
+func (s *Session) landSubmission(ctx context.Context, submitted submission, request gittransfer.PushRequest, options SubmitOptions) (oid.ID, error) {
 	branch := submitted.local.branch
 	if !options.Land || len(options.Paths) > 0 {
 		revision, refusal := s.landRecordedCommit(ctx, branch, request, options)
 		tip := submitted.local.Tip
-		if isRefusedEdit(refusal) && submitted.commit != tip && s.isAcceptable(ctx, branch.Scope, s.workingCopy.SharedBase, tip) {
+		if isRefusedEdit(refusal) && submitted.commit != tip && s.isAcceptable(ctx, branch.Scope, s.repo.SharedBase, tip) {
 			return oid.Zero, submitted.refuseInseparableCarry()
 		}
 		if api.GetCode(refusal) != api.CodeUnchosenEdit {
 			return revision, refusal
 		}
 		query := positionQuery{scope: branch.Scope, commits: []oid.ID{submitted.commit}}
-		preview, err := s.previewLanding(ctx, query, s.workingCopy.SharedBase, options.Overwrite)
+		preview, err := s.previewLanding(ctx, query, s.repo.SharedBase, options.Overwrite)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -73,7 +77,7 @@ func (s *Session) omitChosenEdits(ctx context.Context, submitted submission, opt
 	if err != nil {
 		return nil, err
 	}
-	matcher := workcopy.NewMatcher(selectors)
+	matcher := pathspec.NewMatcher(selectors)
 	for _, edit := range edits {
 		path := api.DecodePath(edit.Path)
 		key := filekey.FromPath(path)
@@ -101,8 +105,8 @@ type chosenMerge struct {
 
 // recordChosenMerge stores that the user has asked to merge or squash sourceTip, the tip of another branch, into the current one.
 func (s *Session) recordChosenMerge(sourceTip oid.ID) error {
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
-		ledger.AddMergedTip(lockview.MergedTip{Branch: s.workingCopy.Branch, Tip: sourceTip.String()})
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
+		ledger.AddMergedTip(localstate.MergedTip{Branch: s.repo.Branch, Tip: sourceTip.String()})
 	})
 }
 
@@ -115,20 +119,20 @@ func (s *Session) listChosenMerges(ctx context.Context, tip oid.ID) (merges []ch
 	}
 	var sourceTips []oid.ID
 	for _, merged := range ledger.MergedTips {
-		if sourceTip, err := oid.Parse(merged.Tip); err == nil && merged.Branch == s.workingCopy.Branch {
+		if sourceTip, err := oid.Parse(merged.Tip); err == nil && merged.Branch == s.repo.Branch {
 			sourceTips = append(sourceTips, sourceTip)
 		}
 	}
 	if len(sourceTips) == 0 {
 		return nil, nil
 	}
-	missing, missingError := s.workingCopy.ListMissingCommits(ctx, sourceTips...)
-	unpushed, err := s.workingCopy.ListUnpushed(ctx, tip)
+	missing, missingError := s.repo.ListMissingCommits(ctx, sourceTips...)
+	unpushed, err := history.ListUnpushed(ctx, s.repo, tip)
 	if err := cmp.Or(missingError, err); err != nil {
 		return nil, err
 	}
 	for _, id := range unpushed {
-		commit, err := s.workingCopy.ReadCommit(id)
+		commit, err := s.repo.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
@@ -139,7 +143,7 @@ func (s *Session) listChosenMerges(ctx context.Context, tip oid.ID) (merges []ch
 		}
 	}
 	for _, sourceTip := range slices.DeleteFunc(sourceTips, func(sourceTip oid.ID) bool { return slices.Contains(missing, sourceTip) }) {
-		isMerged, err := s.workingCopy.IsAncestor(ctx, sourceTip, tip)
+		isMerged, err := s.repo.IsAncestor(ctx, sourceTip, tip)
 		if err != nil {
 			return nil, err
 		}
@@ -153,12 +157,12 @@ func (s *Session) listChosenMerges(ctx context.Context, tip oid.ID) (merges []ch
 // isBroughtBy reports whether merge gives path the version of link. A version that its first parent had already is no
 // choice of that merge, unless a trailer names link.
 func (s *Session) isBroughtBy(merge chosenMerge, path string, link *api.Link) (bool, error) {
-	versions, err := s.workingCopy.LookUpVersions(path, merge.commit, merge.firstParent)
+	versions, err := s.repo.LookUpVersions(path, merge.commit, merge.firstParent)
 	if err != nil || formatID(getBlob(versions[0])) != link.Content {
 		return false, err
 	}
 	return merge.firstParent.IsZero() || !hasSameContent(versions[0], versions[1]) ||
-		strings.Contains(merge.message, workcopy.CarryTrailer+link.Revision), nil
+		strings.Contains(merge.message, gitrepo.CarryTrailer+link.Revision), nil
 }
 
 // refuseUnchosenEdits returns nil if edits is empty. Its first advice is the one that can be undone.
@@ -172,7 +176,7 @@ func (s *Session) refuseUnchosenEdits(edits []*api.Refusal, options SubmitOption
 		edit.Path = api.DecodePath(edit.Path)
 		edit.Message, _, _ = strings.Cut(edit.Message, "\n")
 		sources.add(edit.MissingLink.Author, edit.MissingLink.Branch, labelDelete(edit.Path, edit.MissingLink.Content == ""))
-		paths = append(paths, s.workingCopy.GetRelativePath(edit.Path))
+		paths = append(paths, s.repo.GetRelativePath(edit.Path))
 	}
 	if !options.Land {
 		options.Paths = nil // They selected what to commit, and chose nothing.
@@ -194,11 +198,11 @@ func (s *Session) markUnchosenEdits(ctx context.Context, status *StatusResult) e
 			isCarriedGroup[filekey.GetGroupKey(filekey.FromPath(report.Path))] = true
 		}
 	}
-	if len(isCarriedGroup) == 0 || status.IsOffline || s.workingCopy.GetOperationInProgress() != "" {
+	if len(isCarriedGroup) == 0 || status.IsOffline || s.repo.GetOperationInProgress() != "" {
 		return nil
 	}
 	unchosen, err := s.previewUnchosenEdits(ctx, status.Scope, isCarriedGroup)
-	isUnchosen := workcopy.MatchFiles(mapSlice(unchosen, func(edit *api.Refusal) string { return api.DecodePath(edit.Path) }))
+	isUnchosen := pathspec.MatchFiles(mapSlice(unchosen, func(edit *api.Refusal) string { return api.DecodePath(edit.Path) }))
 	status.Taken = slices.DeleteFunc(status.Taken, func(file TakenFile) bool { return isUnchosen(file.Path) })
 	for _, edit := range unchosen {
 		file := newPublishedFile(api.DecodePath(edit.Path), *edit.MissingLink)
@@ -220,21 +224,21 @@ func (s *Session) previewUnchosenEdits(ctx context.Context, scope string, isComm
 		return nil, err
 	}
 	changes := localFiles{}
-	if err := changes.addUncommitted(ctx, s.workingCopy); err != nil {
+	if err := changes.addUncommitted(ctx, s.repo); err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(changes, func(key filekey.Key, _ localFile) bool {
 		// A submit publishes the carry of a file that it commits, so such a file needs no choice.
 		return !isCommittedGroup[filekey.GetGroupKey(key)] || submitted.isOmitted(key)
 	})
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, changes.listPaths(), false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, changes.listPaths(), false)
 	if err != nil {
 		return nil, err
 	}
 	query := positionQuery{scope: scope, commits: []oid.ID{submitted.commit}}
 	query.addVirtualCommit(working, submitted.commit)
 	// A discard is a refusal of its own, and the submit that overwrites is the one that gets this far.
-	preview, err := s.previewLanding(ctx, query, s.workingCopy.SharedBase, true)
+	preview, err := s.previewLanding(ctx, query, s.repo.SharedBase, true)
 	if err != nil || len(preview.Unchosen) == 0 {
 		return nil, err
 	}

@@ -8,8 +8,10 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -17,8 +19,8 @@ import (
 // overrideForeignLFSURLs keeps git-lfs from locking and uploading on another
 // server, which the .lfsconfig of an imported repository may still name.
 func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
-	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
-	lfsURLs = append(lfsURLs, s.remote.ListForeignLFSURLs(s.workingCopy.Remote)...)
+	lfsURLs, err := lfsfiles.ListLFSURLs(ctx, s.repo)
+	lfsURLs = append(lfsURLs, s.remote.ListForeignLFSURLs(s.repo.Remote)...)
 	overridesInAdvance := s.remote.HasUnscopedCredentials() || (s.remote.HasUnscopedHeader() && !s.remote.HasSecondRemote())
 	if err != nil || (len(lfsURLs) == 0 && !overridesInAdvance) {
 		return err
@@ -28,7 +30,7 @@ func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
 	if isForeign && s.remote.CanOverrideLFSURL() {
 		s.notifyInfo("Git LFS was configured for another server, as in .lfsconfig. This clone now overrides that.")
 	}
-	warnAboutSecondRemote(s.remote, s.workingCopy.Remote, isForeign, s.reporter)
+	warnAboutSecondRemote(s.remote, s.repo.Remote, isForeign, s.reporter)
 	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
 }
 
@@ -48,19 +50,19 @@ func warnAboutSecondRemote(origin *remote.Remote, remoteName string, isForeign b
 
 // overrideLaterLFSURLs is overrideForeignLFSURLs for an .lfsconfig that has arrived since
 // setup, in the working tree or in the ancestors of fetchedTips that no remote-tracking ref has yet.
-func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, reporter Reporter, fetchedTips ...oid.ID) error {
-	config, remoteKey := workingCopy.Config, "remote."+workingCopy.Remote
+func overrideLaterLFSURLs(ctx context.Context, repo *gitrepo.Repository, reporter Reporter, fetchedTips ...oid.ID) error {
+	config, remoteKey := repo.Config, "remote."+repo.Remote
 	if config.Get(remote.ReplicaKey) == "" {
 		return nil
 	}
 	if remote.HasLFSURLOverride(config) {
-		return maintainLFSOverride(ctx, workingCopy)
+		return maintainLFSOverride(ctx, repo)
 	}
-	lfsURLs, err := workingCopy.ListNewLFSURLs(ctx, fetchedTips)
+	lfsURLs, err := lfsfiles.ListNewLFSURLs(ctx, repo, fetchedTips)
 	if err != nil || len(lfsURLs) == 0 {
 		return err
 	}
-	origin, err := remote.New(ctx, workingCopy.Git, config, config.Get(remoteKey+".url"))
+	origin, err := remote.New(ctx, repo.Git, config, config.Get(remoteKey+".url"))
 	if err != nil {
 		return err
 	}
@@ -68,40 +70,40 @@ func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, repor
 		return nil // A replica's URL only prevents failover, so the index hook overrides it after a checkout.
 	}
 	// Without an override, the index hook would repeat the warning at every command.
-	warnAboutSecondRemote(origin, workingCopy.Remote, len(fetchedTips) > 0, reporter)
+	warnAboutSecondRemote(origin, repo.Remote, len(fetchedTips) > 0, reporter)
 	if !origin.CanOverrideLFSURL() {
 		return nil
 	}
-	return errors.Join(installUploadCheck(workingCopy), origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote)))
+	return errors.Join(installUploadCheck(repo), origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(repo.Remote)))
 }
 
-func maintainLFSOverride(ctx context.Context, workingCopy *workcopy.Copy) error {
-	origin, err := remote.New(ctx, workingCopy.Git, workingCopy.Config, workingCopy.Config.Get("remote."+workingCopy.Remote+".url"))
+func maintainLFSOverride(ctx context.Context, repo *gitrepo.Repository) error {
+	origin, err := remote.New(ctx, repo.Git, repo.Config, repo.Config.Get("remote."+repo.Remote+".url"))
 	if err == nil {
-		_ = origin.ReplaceFormerLFSURLs(ctx, workingCopy.Remote) // The next command repeats a write that fails.
+		_ = origin.ReplaceFormerLFSURLs(ctx, repo.Remote) // The next command repeats a write that fails.
 	}
 	// An earlier release wrote no check, and another version of git-lfs rewrites the hook.
-	if workingCopy.HasUploadCheck() {
+	if gittransfer.HasUploadCheck(repo) {
 		return nil
 	}
-	return installUploadCheck(workingCopy)
+	return installUploadCheck(repo)
 }
 
-func installUploadCheck(workingCopy *workcopy.Copy) error {
+func installUploadCheck(repo *gitrepo.Repository) error {
 	program, err := findProgram()
 	if err != nil {
 		return err
 	}
-	return workingCopy.InstallUploadCheck(program)
+	return gittransfer.InstallUploadCheck(repo, program)
 }
 
 // updateUploadCheck reads the configuration again, because setup may have just overridden the URL.
-func updateUploadCheck(ctx context.Context, workingCopy *workcopy.Copy) error {
-	config, err := workingCopy.Git.ReadConfig(ctx)
-	if err != nil || (!remote.HasLFSURLOverride(config) && !workingCopy.HasUploadCheck()) {
+func updateUploadCheck(ctx context.Context, repo *gitrepo.Repository) error {
+	config, err := repo.Git.ReadConfig(ctx)
+	if err != nil || (!remote.HasLFSURLOverride(config) && !gittransfer.HasUploadCheck(repo)) {
 		return err
 	}
-	return installUploadCheck(workingCopy)
+	return installUploadCheck(repo)
 }
 
 // CheckUploadTarget refuses a stock push to another server if git-lfs uploads its objects to the replicas instead.
@@ -119,11 +121,11 @@ func CheckUploadTarget(ctx context.Context, remoteName, pushURL string) error {
 
 // overrideFetchedLFSURLs runs overrideLaterLFSURLs between a stock fetch and the checkout of a pull.
 func overrideFetchedLFSURLs(ctx context.Context, fetchedTips map[string]oid.ID, reporter Reporter) {
-	workingCopy, err := workcopy.Open(ctx, "")
+	repo, err := gitrepo.Open(ctx, "")
 	if err != nil {
 		return // A bare repository has no checkout.
 	}
-	defer workingCopy.Close()
+	defer repo.Close()
 	// The fetch has succeeded, and the index hook repeats the check.
-	_ = overrideLaterLFSURLs(ctx, workingCopy, reporter, slices.Collect(maps.Values(fetchedTips))...)
+	_ = overrideLaterLFSURLs(ctx, repo, reporter, slices.Collect(maps.Values(fetchedTips))...)
 }

@@ -7,7 +7,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -24,7 +25,7 @@ type localCarries struct {
 
 // readLocalCarries returns those of the current branch, with all of its local changes.
 func (s *Session) readLocalCarries(ctx context.Context, branch api.Branch) (localCarries, error) {
-	local, err := s.readCarries(ctx, branch, s.workingCopy.Head)
+	local, err := s.readCarries(ctx, branch, s.repo.Head)
 	if err != nil {
 		return local, err
 	}
@@ -36,7 +37,7 @@ func (s *Session) readLocalCarries(ctx context.Context, branch api.Branch) (loca
 func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID) (localCarries, error) {
 	local := localCarries{branch: branch, isHeld: map[filekey.Key]bool{}}
 	var err error
-	local.History, err = carry.NewStore(s.workingCopy).ReadHistory(ctx, tip, s.workingCopy.SharedBase)
+	local.History, err = carry.NewStore(s.repo).ReadHistory(ctx, tip, s.repo.SharedBase)
 	if err != nil || len(local.Files) == 0 {
 		return local, err
 	}
@@ -74,7 +75,7 @@ func (s *Session) removeCarriedFiles(ctx context.Context, branch string, edits *
 	if len(edits.isCommitted) == 0 {
 		return nil
 	}
-	tip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+	tip, err := s.repo.ResolveCommit(ctx, api.BranchRefPrefix+branch)
 	if err != nil {
 		return err
 	}
@@ -96,10 +97,10 @@ func (s *Session) removeCarriedFiles(ctx context.Context, branch string, edits *
 // dropUnusedCarries removes from the current branch, and from the local branches on which
 // released were taken, the carried files that the user neither holds nor has edited.
 func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released []api.Lock) error {
-	if s.workingCopy.Branch == "" || s.workingCopy.GetOperationInProgress() != "" {
+	if s.repo.Branch == "" || s.repo.GetOperationInProgress() != "" {
 		return nil // The next sync, submit or unlock drops them.
 	}
-	isSelected := map[string]bool{s.workingCopy.Branch: true}
+	isSelected := map[string]bool{s.repo.Branch: true}
 	for _, lock := range released {
 		isSelected[lock.Branch] = true
 	}
@@ -115,11 +116,11 @@ func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released 
 // dropRetractedCarries follows the grant of locks. The base revision contains their heads,
 // so a carried version that it lacks has been retracted, and no edit may start from it.
 func (s *Session) dropRetractedCarries(ctx context.Context, locks []api.Lock) error {
-	if len(locks) == 0 || s.workingCopy.Head == s.base || s.workingCopy.GetOperationInProgress() != "" {
+	if len(locks) == 0 || s.repo.Head == s.base || s.repo.GetOperationInProgress() != "" {
 		return nil
 	}
-	branch := api.Branch{Name: s.workingCopy.Branch, Scope: locks[0].Scope}
-	local, err := s.readCarries(ctx, branch, s.workingCopy.Head)
+	branch := api.Branch{Name: s.repo.Branch, Scope: locks[0].Scope}
+	local, err := s.readCarries(ctx, branch, s.repo.Head)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (s *Session) dropRetractedCarries(ctx context.Context, locks []api.Lock) er
 		if !isCarried {
 			continue
 		}
-		head, err := s.workingCopy.LookUpFile(s.base, file.Path)
+		head, err := s.repo.LookUpFile(s.base, file.Path)
 		if err != nil {
 			return err
 		}
@@ -145,10 +146,10 @@ func (s *Session) dropRetractedCarries(ctx context.Context, locks []api.Lock) er
 
 // dropBranchCarries drops the unused carries of one branch. A lock does not keep those of retracted.
 func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retracted []filekey.Key) error {
-	tip, isCurrent := s.workingCopy.Head, branch.Name == s.workingCopy.Branch
+	tip, isCurrent := s.repo.Head, branch.Name == s.repo.Branch
 	if !isCurrent {
 		// The commands of another worktree manage its branch.
-		worktree, err := s.workingCopy.OpenWorktree(ctx, branch.Name)
+		worktree, err := s.repo.OpenWorktree(ctx, branch.Name)
 		if worktree != nil {
 			worktree.Close()
 			return nil
@@ -156,7 +157,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 		if err != nil {
 			return err
 		}
-		tip, err = s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch.Name)
+		tip, err = s.repo.ResolveCommit(ctx, api.BranchRefPrefix+branch.Name)
 		if err != nil || tip.IsZero() {
 			return err
 		}
@@ -180,7 +181,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	case isCurrent:
 		err = s.moveToNewCommit(ctx, remaining)
 	case remaining != tip:
-		err = s.workingCopy.Git.Run(ctx, "update-ref", "-m", "drop a carry",
+		err = s.repo.Git.Run(ctx, "update-ref", "-m", "drop a carry",
 			api.BranchRefPrefix+branch.Name, remaining.String(), tip.String())
 	}
 	if err != nil {
@@ -191,7 +192,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 }
 
 func (s *Session) moveToNewCommit(ctx context.Context, target oid.ID) error {
-	if target == s.workingCopy.Head {
+	if target == s.repo.Head {
 		return nil
 	}
 	return s.moveBranch(ctx, target)
@@ -199,7 +200,7 @@ func (s *Session) moveToNewCommit(ctx context.Context, target oid.ID) error {
 
 // hasPrivateBranch reports whether the private branch may belong to the branch of local.
 func (s *Session) hasPrivateBranch(local localCarries) bool {
-	return len(local.Files) > 0 || s.workingCopy.ReadPrivateBranch().LocalBranch == local.branch.Name
+	return len(local.Files) > 0 || localstate.ReadPrivateBranch(s.repo).LocalBranch == local.branch.Name
 }
 
 // updatePrivateBranch makes the private branch match remaining, the new tip of the branch of local.
@@ -213,7 +214,7 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 	if remaining == local.Tip {
 		return nil
 	}
-	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, remaining, s.workingCopy.SharedBase)
+	history, err := carry.NewStore(s.repo).ReadHistory(ctx, remaining, s.repo.SharedBase)
 	if err != nil {
 		return err
 	}
@@ -221,7 +222,7 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 	if err != nil {
 		return err
 	}
-	if commit.IsZero() || local.branch.Name != s.workingCopy.Branch {
+	if commit.IsZero() || local.branch.Name != s.repo.Branch {
 		return s.dropPrivateBranch(ctx)
 	}
 	err = s.pushPrivateBranch(ctx, local.branch.Scope, commit, history.Parent)
@@ -234,7 +235,7 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 // pushPrivateBranch makes commit, a carry that HEAD descends from, the private branch and the base revision.
 func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, parent oid.ID) error {
 	name := api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID) + commit.String()
-	_, err := s.push(ctx, workcopy.PushRequest{
+	_, err := s.push(ctx, gittransfer.PushRequest{
 		Commit: commit, Ref: api.SubmitRefPrefix + name,
 		Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
 	})
@@ -242,13 +243,13 @@ func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, p
 		return err
 	}
 	s.base = commit
-	private := workcopy.PrivateBranch{Tip: commit, Parent: parent, LocalBranch: s.workingCopy.Branch}
-	return s.workingCopy.WritePrivateBranch(private)
+	private := localstate.PrivateBranch{Tip: commit, Parent: parent, LocalBranch: s.repo.Branch}
+	return localstate.WritePrivateBranch(s.repo, private)
 }
 
 // dropPrivateBranch deletes the private branch, if there is one. Offline it leaves that to a later command.
 func (s *Session) dropPrivateBranch(ctx context.Context) error {
-	if s.workingCopy.ReadPrivateBranch().Tip.IsZero() {
+	if localstate.ReadPrivateBranch(s.repo).Tip.IsZero() {
 		return nil
 	}
 	err := s.server.DropPrivateBranch(ctx, api.DropPrivateBranchRequest{WorkingCopy: s.remote.WorkingCopy.ID})
@@ -258,5 +259,5 @@ func (s *Session) dropPrivateBranch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.workingCopy.ForgetPrivateBranch()
+	return localstate.ForgetPrivateBranch(s.repo)
 }

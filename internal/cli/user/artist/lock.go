@@ -14,8 +14,12 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -101,7 +105,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	options.Take = options.Take || options.KeepBoth
 	options.Sync = options.Sync || options.Wait || options.Take || options.Related != ""
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
-	if options.Sync || s.workingCopy.Branch == "" {
+	if options.Sync || s.repo.Branch == "" {
 		if err := s.requireBranch(ctx, options.formatCommand()); err != nil {
 			return result, err
 		}
@@ -134,11 +138,11 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		return result, s.finishRefusedLock(ctx, job, err)
 	}
 	result.SkippedCount = len(slices.DeleteFunc(slices.Clone(job.request.Paths), matchLockedPaths(result.Locks)))
-	grantedTip, replacedPaths := s.workingCopy.Head, result.Synced
+	grantedTip, replacedPaths := s.repo.Head, result.Synced
 	if err := s.dropRetractedCarries(ctx, result.Locks); err != nil {
 		return result, err
 	}
-	if s.workingCopy.Head != grantedTip && len(result.Locks) > 0 {
+	if s.repo.Head != grantedTip && len(result.Locks) > 0 {
 		job.previousTip, job.carriedScope = cmp.Or(job.previousTip, grantedTip), result.Locks[0].Scope
 		replacedPaths = job.request.Paths
 	}
@@ -160,24 +164,24 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 // advanceBase fetches the branch if HEAD has every revision that refusal reports as missing, because the branch may
 // have gained them since the last fetch. It reports whether the base revision has changed. After an error it has not.
 func (s *Session) advanceBase(ctx context.Context, refusal error) bool {
-	if s.workingCopy.Head == s.base || !isRefusedOnlyAs(refusal, api.CodeBehind) {
+	if s.repo.Head == s.base || !isRefusedOnlyAs(refusal, api.CodeBehind) {
 		return false
 	}
 	revisions := mapSlice(listRefusedFiles(refusal), func(file *api.Refusal) string { return file.MissingRevision })
 	slices.Sort(revisions)
 	for _, revision := range slices.Compact(revisions) {
-		if isInHead, _ := s.containsRevision(ctx, s.workingCopy.Head, revision); !isInHead {
+		if isInHead, _ := s.containsRevision(ctx, s.repo.Head, revision); !isInHead {
 			return false
 		}
 	}
 	branch, _, err := s.findBranch(ctx)
-	if err != nil || branch.Name != s.workingCopy.Branch {
+	if err != nil || branch.Name != s.repo.Branch {
 		return false
 	}
 	if _, err := s.fetchTip(ctx, branch.Name, branch.Tip); err != nil {
 		return false
 	}
-	base, err := s.workingCopy.FindBaseRevision(ctx)
+	base, err := history.FindBaseRevision(ctx, s.repo)
 	if err != nil || base == s.base {
 		return false
 	}
@@ -189,7 +193,7 @@ func (s *Session) advanceBase(ctx context.Context, refusal error) bool {
 // revision. A file that was never pushed needs no lock, and locking a new text
 // file would make it unmergeable for good.
 func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) {
-	return s.expandLockRequest(arguments, api.LockRequest{Branch: s.workingCopy.Branch})
+	return s.expandLockRequest(arguments, api.LockRequest{Branch: s.repo.Branch})
 }
 
 // expandLockRequest adds the files of arguments to request. If that has none yet, each argument must match a file.
@@ -205,7 +209,7 @@ func (s *Session) expandLockRequest(arguments []string, request api.LockRequest)
 	}
 	for index, selector := range selectors {
 		matchCount := 0
-		addFile := func(file workcopy.File) error {
+		addFile := func(file gitrepo.File) error {
 			matchCount++
 			if key := filekey.FromPath(file.Path); !isListed[key] {
 				isListed[key], request.Paths = true, append(request.Paths, file.Path)
@@ -216,7 +220,7 @@ func (s *Session) expandLockRequest(arguments []string, request api.LockRequest)
 			return nil
 		}
 		if selector.IsSingleFile() {
-			err = cmp.Or(addFile(workcopy.File{Path: selector.Path}), s.reserveIfAbsent(&request, selector.Path))
+			err = cmp.Or(addFile(gitrepo.File{Path: selector.Path}), s.reserveIfAbsent(&request, selector.Path))
 		} else {
 			request.SkipMergeable = true
 			err = s.expandPushedFiles(selector, addFile)
@@ -232,20 +236,20 @@ func (s *Session) expandLockRequest(arguments []string, request api.LockRequest)
 }
 
 // expandPushedFiles calls visit for the base revision's files that selector matches, including one that a directory has replaced.
-func (s *Session) expandPushedFiles(selector workcopy.Selector, visit func(workcopy.File) error) error {
-	replaced, err := s.workingCopy.LookUpFile(s.base, selector.Path)
+func (s *Session) expandPushedFiles(selector pathspec.Selector, visit func(gitrepo.File) error) error {
+	replaced, err := s.repo.LookUpFile(s.base, selector.Path)
 	if err == nil && replaced.Mode.IsBlob() {
 		err = visit(replaced)
 	}
 	if err != nil {
 		return err
 	}
-	return s.workingCopy.ExpandSelector(s.base, selector, visit)
+	return pathspec.ExpandSelector(s.repo, s.base, selector, visit)
 }
 
 // reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.
 func (s *Session) reserveIfAbsent(request *api.LockRequest, namedPath string) error {
-	pushed, err := s.workingCopy.LookUpFile(s.base, namedPath)
+	pushed, err := s.repo.LookUpFile(s.base, namedPath)
 	if pushed.IsAbsent() {
 		request.ReservedPaths = append(request.ReservedPaths, namedPath)
 	}
@@ -255,7 +259,7 @@ func (s *Session) reserveIfAbsent(request *api.LockRequest, namedPath string) er
 // skipNewTextFiles leaves it to the server's attributes whether the unpushed text files of request are
 // locked. A shell's glob names them too, and a lock would make them unmergeable for good.
 func (s *Session) skipNewTextFiles(request *api.LockRequest) {
-	isText := func(path string) bool { return s.workingCopy.IsOnDisk(path) && !s.workingCopy.IsBinaryOnDisk(path) }
+	isText := func(path string) bool { return s.repo.IsOnDisk(path) && !snapshot.IsBinaryOnDisk(s.repo, path) }
 	reservedCount := len(request.ReservedPaths)
 	request.ReservedPaths = slices.DeleteFunc(request.ReservedPaths, isText)
 	request.SkipMergeable = request.SkipMergeable || len(request.ReservedPaths) < reservedCount
@@ -264,10 +268,10 @@ func (s *Session) skipNewTextFiles(request *api.LockRequest) {
 // lockAndReconcile makes the first lock request. The ledger and the view are
 // updated beside it, so that they add no round trip.
 func (s *Session) lockAndReconcile(
-	ctx context.Context, request api.LockRequest, ledger lockview.Ledger,
+	ctx context.Context, request api.LockRequest, ledger localstate.Ledger,
 ) ([]api.Lock, error) {
 	// The server cannot tell two branches of one name apart if they have the same base revision.
-	isTracking := !s.workingCopy.TrackingTip.IsZero() && s.workingCopy.GetUpstream(request.Branch) == request.Branch
+	isTracking := !s.repo.TrackingTip.IsZero() && s.repo.GetUpstream(request.Branch) == request.Branch
 	if !isTracking && !s.base.IsZero() {
 		if _, err := s.registerBranch(ctx); err != nil {
 			return nil, err
@@ -288,7 +292,7 @@ func (s *Session) lockAndReconcile(
 	var background errgroup.Group
 	background.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
 	s.early.startCatchUp(ctx, request)
-	waitForView := s.startViewRefresh(ctx, ledger.Scopes[s.workingCopy.Branch])
+	waitForView := s.startViewRefresh(ctx, ledger.Scopes[s.repo.Branch])
 	locks, err := s.requestLocks(ctx, request)
 	waitForView()
 	// The lock's own outcome is the answer. A failed reconciliation is repeated by the next command.
@@ -327,9 +331,9 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
 	locks, err := s.sendLockRequest(ctx, request)
 	// A restore from a backup can drop the carry that the clone takes for its base revision.
-	isOnCarry := s.base != s.workingCopy.SharedBase && request.BaseRevision == s.getBaseRevision()
+	isOnCarry := s.base != s.repo.SharedBase && request.BaseRevision == s.getBaseRevision()
 	if api.GetCode(err) == api.CodeInvalid && isOnCarry {
-		s.base = s.workingCopy.SharedBase
+		s.base = s.repo.SharedBase
 		request.BaseRevision = s.getBaseRevision()
 		locks, err = s.sendLockRequest(ctx, request)
 	}
@@ -342,7 +346,7 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 	if err != nil || len(locks) == 0 {
 		return locks, err
 	}
-	return locks, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	return locks, s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		for _, lock := range locks {
 			delete(ledger.Releasing, lock.ID) // Another worktree may have queued its release.
 		}
@@ -357,10 +361,10 @@ func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
 		return err
 	}
 	paths := mapSlice(result.Locks, getLockPath)
-	if err := s.workingCopy.MakeWritable(mapSlice(expandLocks(result.Locks), getLockPath)); err != nil {
+	if err := checkout.MakeWritable(s.repo, mapSlice(expandLocks(result.Locks), getLockPath)); err != nil {
 		return err
 	}
-	absentPaths := slices.DeleteFunc(paths, s.workingCopy.IsOnDisk)
+	absentPaths := slices.DeleteFunc(paths, s.repo.IsOnDisk)
 	s.reportRedirectors(result.Locks[:min(len(result.Locks), maxListedLocks)])
 	return s.reportAbsentFiles(ctx, absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
 }
@@ -371,7 +375,7 @@ func (s *Session) reportRedirectors(locks []api.Lock) {
 		if !evidence.CanBeRedirector(lock.Path) {
 			continue
 		}
-		content := s.workingCopy.ReadSmallWorkingFile(lock.Path, evidence.MaxRedirectorSize)
+		content := snapshot.ReadSmallWorkingFile(s.repo, lock.Path, evidence.MaxRedirectorSize)
 		if target, isRedirector := evidence.ParseRedirector(content); isRedirector {
 			s.notifyInfo(explain.FormatName(lock.Path) + " is only a redirector to " + explain.FormatName(target) +
 				". If it is open in your editor, close it without saving, and edit the asset there.")
@@ -384,7 +388,7 @@ func (s *Session) reportRedirectors(locks []api.Lock) {
 func (s *Session) reportAbsentFiles(ctx context.Context, paths, synced []string) error {
 	var omitted []string
 	for _, absentPath := range paths {
-		versions, err := s.workingCopy.LookUpVersions(absentPath, s.base, s.workingCopy.Head)
+		versions, err := s.repo.LookUpVersions(absentPath, s.base, s.repo.Head)
 		if err != nil {
 			return err
 		}
@@ -401,14 +405,14 @@ func (s *Session) reportAbsentFiles(ctx context.Context, paths, synced []string)
 	if len(omitted) == 0 {
 		return nil
 	}
-	cone, err := s.workingCopy.ReadCone(ctx)
-	if err != nil && !errors.Is(err, workcopy.ErrSparsePatterns) {
+	cone, err := pathspec.ReadCone(ctx, s.repo)
+	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
 		return err
 	}
 	omitted = slices.DeleteFunc(omitted, func(filePath string) bool { return cone.HasDirectory(path.Dir(filePath)) })
 	if len(omitted) > 0 {
 		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
-			"Get it:  git causal download "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))
+			"Get it:  git causal download "+explain.QuotePaths(s.repo.GetRelativePath(path.Dir(omitted[0]))))
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -34,7 +34,7 @@ func expandLocks(locks []api.Lock) []api.Lock {
 
 // matchLockedPaths returns a function that tests for a path that one of locks covers.
 func matchLockedPaths(locks []api.Lock) func(path string) bool {
-	return workcopy.MatchFiles(mapSlice(expandLocks(locks), getLockPath))
+	return pathspec.MatchFiles(mapSlice(expandLocks(locks), getLockPath))
 }
 
 // matchHeldPaths is matchLockedPaths for a result of readHeldLocks.
@@ -48,9 +48,9 @@ func matchHeldPaths(held map[string]string) func(path string) bool {
 
 // selectsLock reports whether matcher matches a file that the lock at lockPath covers. A glob matches only an
 // existing sidecar, so that "*.meta" selects no asset without one.
-func (s *Session) selectsLock(matcher workcopy.Matcher, lockPath string) bool {
+func (s *Session) selectsLock(matcher pathspec.Matcher, lockPath string) bool {
 	return matcher.Match(lockPath) || slices.ContainsFunc(listLockedPaths(api.Lock{Path: lockPath})[1:], func(sidecar string) bool {
-		return matcher.IsNamed(sidecar) || matcher.Match(sidecar) && s.workingCopy.IsOnDisk(sidecar)
+		return matcher.IsNamed(sidecar) || matcher.Match(sidecar) && s.repo.IsOnDisk(sidecar)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -136,7 +137,7 @@ func (s *Session) explainBehind(ctx context.Context, job *lockJob) error {
 	// The server plans for its own tip, which an unpushed branch lacks.
 	parent := oid.Zero
 	if branch.Tip == "" {
-		parent = s.workingCopy.SharedBase
+		parent = s.repo.SharedBase
 	}
 	plan, err := s.planCarry(ctx, branch, parent, local.listRetakenPaths(job), local.listKeptVersions()...)
 	if err != nil {
@@ -165,7 +166,7 @@ func (s *Session) refuseOfflineLock(ctx context.Context, job *lockJob, cause err
 		}
 	}
 	lines = append(lines, "Run the command again once you are connected.")
-	if slices.ContainsFunc(job.request.Paths, s.workingCopy.IsReadOnly) {
+	if slices.ContainsFunc(job.request.Paths, func(path string) bool { return snapshot.IsReadOnly(s.repo, path) }) {
 		lines = append(lines, "Or edit without a lock, and risk a conflict:  git causal edit "+explain.QuotePaths(job.options.Paths...))
 	}
 	return refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines...)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -37,7 +37,7 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 	}
 	releaseAge := time.Duration(refusal.ReleaseAgeMilliseconds) * time.Millisecond
 	isReleaseNewer := releaseAge+releaseAgeTolerance < time.Since(sentAt)
-	err = s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.SeenVersion, ledger.SeenEpoch = refusal.Version, refusal.Epoch })
+	err = s.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.SeenVersion, ledger.SeenEpoch = refusal.Version, refusal.Epoch })
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/timing"
 )
@@ -185,7 +185,7 @@ func (s *Session) storeEvent(ctx context.Context, scope, fromCursor string, chan
 		currentAt = time.Now()
 	}
 	err := s.store.ApplyChanges(scope, fromCursor, changes, currentAt)
-	if errors.Is(err, lockview.ErrCursorMoved) {
+	if errors.Is(err, localstate.ErrCursorMoved) {
 		return s.refreshView(ctx, scope)
 	}
 	return cmp.Or(err, s.store.CompactView(scope))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/git/oid"
 )
@@ -37,19 +37,19 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 		isUndone := !update.IsFastForward() && resend.Compare(epochs, update).IsUndone
 		updates[index].IsLost = update.IsLost || (!update.IsSettled && (isUndone || isMissing[queries[index]]))
 	}
-	updates = slices.DeleteFunc(updates, func(update lockview.RefUpdate) bool {
+	updates = slices.DeleteFunc(updates, func(update localstate.RefUpdate) bool {
 		return !update.IsLost && !slices.ContainsFunc(c.record.Updates, update.IsSame)
 	})
-	return c.updateRecord(func(record *lockview.PushRecord) {
+	return c.updateRecord(func(record *localstate.PushRecord) {
 		// Another process may have recorded a push meanwhile.
-		record.Updates = slices.Concat(updates, slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool {
+		record.Updates = slices.Concat(updates, slices.DeleteFunc(record.Updates, func(update localstate.RefUpdate) bool {
 			return slices.ContainsFunc(updates, update.IsSame)
 		}))
 	})
 }
 
 // buildUpdateQuery returns the query whose revision is missing unless the server's state has update.
-func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
+func buildUpdateQuery(update localstate.RefUpdate) api.BranchRevision {
 	if update.RemovedTip.IsZero() {
 		return api.BranchRevision{Ref: update.Ref, Revision: cmp.Or(update.Submitted, update.NewTip).String(), AfterSequence: update.AfterSequence}
 	}
@@ -59,14 +59,14 @@ func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
 
 // addUnrecordedPushes returns the recorded updates with the pushes that only Git's reflogs have, such as
 // those before setup. The updates of each branch are in the order of its reflog.
-func (c *refCheck) addUnrecordedPushes(ctx context.Context) ([]lockview.RefUpdate, error) {
+func (c *refCheck) addUnrecordedPushes(ctx context.Context) ([]localstate.RefUpdate, error) {
 	updates := slices.Clone(c.record.Updates)
-	graph, now := newCommitGraph(ctx, c.workingCopy), time.Now()
+	graph, now := newCommitGraph(ctx, c.repo), time.Now()
 	for _, branch := range c.listCheckedBranches() {
 		oldTip, nextIndex := oid.Zero, 0
 		for _, entry := range slices.Backward(c.reflogs[branch]) {
-			update := lockview.RefUpdate{Ref: api.BranchRefPrefix + branch, OldTip: oldTip, HasOldTip: true, NewTip: entry.Tip, Time: now}
-			isSamePush := func(other lockview.RefUpdate) bool { return other.Ref == update.Ref && other.NewTip == entry.Tip }
+			update := localstate.RefUpdate{Ref: api.BranchRefPrefix + branch, OldTip: oldTip, HasOldTip: true, NewTip: entry.Tip, Time: now}
+			isSamePush := func(other localstate.RefUpdate) bool { return other.Ref == update.Ref && other.NewTip == entry.Tip }
 			if offset := slices.IndexFunc(updates[nextIndex:], isSamePush); offset >= 0 {
 				nextIndex += offset + 1
 			} else if entry.IsPush && entry.Tip != oldTip {
@@ -91,8 +91,8 @@ func (c *refCheck) settleObsoleteUpdates(ctx context.Context) error {
 		}
 	}
 	isMissing, err := findMissingRevisions(ctx, c.server, queries)
-	var obsolete []lockview.RefUpdate
-	graph := newCommitGraph(ctx, c.workingCopy)
+	var obsolete []localstate.RefUpdate
+	graph := newCommitGraph(ctx, c.repo)
 	for index, update := range c.record.Updates {
 		if update.IsLost && (update.IsFastForward() && !isMissing[buildUpdateQuery(update)] ||
 			resend.IsSuperseded(update, c.record.Updates[index+1:], graph)) {
@@ -102,13 +102,13 @@ func (c *refCheck) settleObsoleteUpdates(ctx context.Context) error {
 	if err = cmp.Or(err, graph.err); err != nil || len(obsolete) == 0 {
 		return err
 	}
-	return c.updateRecord(func(record *lockview.PushRecord) {
-		record.SettleUpdates(func(update lockview.RefUpdate) bool { return slices.ContainsFunc(obsolete, update.IsSame) })
+	return c.updateRecord(func(record *localstate.PushRecord) {
+		record.SettleUpdates(func(update localstate.RefUpdate) bool { return slices.ContainsFunc(obsolete, update.IsSame) })
 	})
 }
 
-func (c *refCheck) updateRecord(modify func(*lockview.PushRecord)) error {
-	return c.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+func (c *refCheck) updateRecord(modify func(*localstate.PushRecord)) error {
+	return c.store.UpdatePushRecord(func(record *localstate.PushRecord) {
 		modify(record)
 		c.record = *record
 		c.record.Updates = slices.Clone(record.Updates)
@@ -116,13 +116,13 @@ func (c *refCheck) updateRecord(modify func(*lockview.PushRecord)) error {
 }
 
 // markLostRetracts marks the recorded retracts that a restore has undone: their edits are missing, or live again.
-func (s *Session) markLostRetracts(ctx context.Context, retracts []lockview.Retract) error {
+func (s *Session) markLostRetracts(ctx context.Context, retracts []localstate.Retract) error {
 	for _, retract := range retracts {
 		// A retract is atomic, so one of its links stands for all.
 		edits := retract.Voided[len(retract.Voided)-1]
 		link, err := s.findLink(ctx, edits, edits.Paths[0])
 		if err == nil && !link.Void {
-			err = s.store.UpdatePushRecord(func(record *lockview.PushRecord) {
+			err = s.store.UpdatePushRecord(func(record *localstate.PushRecord) {
 				if index := slices.IndexFunc(record.Retracts, retract.IsSame); index >= 0 {
 					record.Retracts[index].IsLost = true
 				}

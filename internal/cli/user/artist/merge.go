@@ -11,7 +11,12 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -43,7 +48,7 @@ type MergeResult struct {
 // Merge merges a branch of the server into the current one, without pushing. It
 // also corrects the unpushed merges that Git has already made.
 func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
-	name := s.workingCopy.TrimBranchPrefix(cmp.Or(options.Source, s.workingCopy.Branch))
+	name := s.repo.TrimBranchPrefix(cmp.Or(options.Source, s.repo.Branch))
 	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: s.readRefusedSubmit().formatCommand()}
 	command := "git causal merge "
 	if options.Squash {
@@ -72,11 +77,11 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		s.notifyInfo(foreignHeads.describe("Your choice keeps or replaces work from another branch:")...)
 		return result, err
 	}
-	hasForeignHead := workcopy.MatchFiles(slices.Concat(slices.Collect(maps.Values(foreignHeads))...))
+	hasForeignHead := pathspec.MatchFiles(slices.Concat(slices.Collect(maps.Values(foreignHeads))...))
 	result.Corrected = append(result.Corrected, job.plan.correctedPaths...)
 	result.PathsByOutcome = map[string][]string{}
 	for _, path := range result.Corrected {
-		versions, err := s.workingCopy.LookUpVersions(path, s.workingCopy.Head, job.merged)
+		versions, err := s.repo.LookUpVersions(path, s.repo.Head, job.merged)
 		if err != nil {
 			return result, err
 		}
@@ -89,23 +94,23 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if job.plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
-	if !job.theirs.IsZero() && name != s.workingCopy.Branch {
+	if !job.theirs.IsZero() && name != s.repo.Branch {
 		if err := s.recordChosenMerge(job.theirs); err != nil {
 			return result, err
 		}
 	}
-	previousHead := s.workingCopy.Head
+	previousHead := s.repo.Head
 	err = s.applyMerge(ctx, job, &result)
 	if err == nil || api.GetCode(err) == CodeMergeConflict {
 		s.notifyInfo(foreignHeads.describe("This merge replaces work from another branch:")...)
 	}
-	if job.carries != nil && s.workingCopy.Head != previousHead {
+	if job.carries != nil && s.repo.Head != previousHead {
 		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
 	}
 	if err == nil && job.plan.isOverwrite() {
 		err = s.recordConfirmedMerge(ctx)
 	}
-	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
+	if (result.Revision == "" || name == s.repo.Branch) && s.repo.Head == s.base {
 		result.NextCommand = ""
 	}
 	if err == nil && result.Revision == "" && options.Source == "" && !job.plan.isOverwrite() {
@@ -125,7 +130,7 @@ type mergeJob struct {
 	ours, merged oid.ID
 	plan         mergePlan
 	// relocations are those of plan.textConflicts that a renamed directory causes.
-	relocations []workcopy.Relocation
+	relocations []rewrite.Relocation
 	// carries is set if ours omits carried files, because a squash brings them.
 	carries *localCarries
 }
@@ -177,7 +182,7 @@ func formatChoices(ours, theirs []string) string {
 // prepareMerge fetches the source.
 func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOptions) (mergeJob, error) {
 	job := mergeJob{mergeContext: mergeContext{sourceBranch: name, isSquash: options.Squash}}
-	if options.Squash && name == s.workingCopy.Branch {
+	if options.Squash && name == s.repo.Branch {
 		return job, refuse(CodeUsage, "--squash needs another branch than the current one.")
 	}
 	ours, err := s.parseUniqueSelectors(options.Ours)
@@ -188,7 +193,7 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 	if err != nil {
 		return job, err
 	}
-	job.keepsOurs, job.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
+	job.keepsOurs, job.takesTheirs = pathspec.NewMatcher(ours), pathspec.NewMatcher(theirs)
 	// A replica without a majority still plans a merge, and takes its push if only mergeable files change.
 	if _, err := s.connect(ctx); err != nil && api.GetCode(err) != api.CodeNoQuorum {
 		return job, err
@@ -206,10 +211,10 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 		job.theirs, err = s.fetchBranch(ctx, source)
 		return job, err
 	}
-	if name == s.workingCopy.Branch {
+	if name == s.repo.Branch {
 		return job, nil
 	}
-	merges, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head, "--merges")
+	merges, err := history.ListUnpushed(ctx, s.repo, s.repo.Head, "--merges")
 	if err == nil && len(merges) == 0 {
 		err = refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
 			"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))
@@ -222,7 +227,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	repairContext := job.mergeContext
 	repairContext.isSquash = false
 	repaired, err := s.repairBranch(ctx, repairContext, nil)
-	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		job.plan.stalePaths = conflict.Paths
 		return nil
 	}
@@ -230,11 +235,11 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	if err != nil || job.theirs.IsZero() {
 		return err
 	}
-	ancestor, err := s.workingCopy.FindMergeBase(ctx, job.ours, job.theirs)
+	ancestor, err := s.repo.FindMergeBase(ctx, job.ours, job.theirs)
 	if err != nil || ancestor == job.theirs {
 		return err
 	}
-	if ancestor == job.ours && job.sourceBranch == s.workingCopy.Branch {
+	if ancestor == job.ours && job.sourceBranch == s.repo.Branch {
 		// The branch's own commits were accepted on it, whatever became of their links.
 		job.merged = job.theirs
 		return nil
@@ -244,7 +249,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 			return err
 		}
 	}
-	merge, err := s.workingCopy.MergeCommits(ctx, job.ours, job.theirs)
+	merge, err := rewrite.MergeCommits(ctx, s.repo, job.ours, job.theirs)
 	if err != nil {
 		return err
 	}
@@ -267,7 +272,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 		return nil
 	}
 	merge.Conflicts = plan.textConflicts
-	subject += " branch " + job.sourceBranch + " into " + s.workingCopy.Branch + "\n"
+	subject += " branch " + job.sourceBranch + " into " + s.repo.Branch + "\n"
 	if job.isSquash {
 		subject += "\n" + squashTrailer + job.theirs.String() + "\n"
 	} else if trailers, err := s.formatKeepTrailers(ctx, job, plan); err != nil {
@@ -275,22 +280,22 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	} else if trailers != "" {
 		subject += "\n" + trailers
 	}
-	job.merged, err = s.workingCopy.CommitResolution(ctx, merge, plan.Resolution, subject)
+	job.merged, err = rewrite.CommitResolution(ctx, s.repo, merge, plan.Resolution, subject)
 	return err
 }
 
 // decideWholeFileConflicts applies the choices of shared to the text conflicts in which a side is a symbolic link, an
 // LFS pointer or binary, or marks them as undecided. The working tree cannot show both sides of those with conflict markers.
-func (s *Session) decideWholeFileConflicts(ctx context.Context, merge workcopy.Merge, shared mergeContext, plan *mergePlan) (err error) {
+func (s *Session) decideWholeFileConflicts(ctx context.Context, merge rewrite.Merge, shared mergeContext, plan *mergePlan) (err error) {
 	var textConflicts []string
-	var chosenFiles []workcopy.File
+	var chosenFiles []gitrepo.File
 	for _, path := range plan.textConflicts {
-		sides, err := s.workingCopy.LookUpVersions(path, merge.Ours, merge.Theirs)
+		sides, err := s.repo.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
 			return err
 		}
 		switch {
-		case slices.ContainsFunc(sides, workcopy.File.IsAbsent) || !slices.ContainsFunc(sides, s.workingCopy.IsOpaque):
+		case slices.ContainsFunc(sides, gitrepo.File.IsAbsent) || !slices.ContainsFunc(sides, func(file gitrepo.File) bool { return snapshot.IsOpaque(s.repo, file) }):
 			textConflicts = append(textConflicts, path)
 		case shared.keepsOurs.Match(path):
 			chosenFiles, plan.correctedPaths = append(chosenFiles, sides[0]), append(plan.correctedPaths, path)
@@ -301,14 +306,14 @@ func (s *Session) decideWholeFileConflicts(ctx context.Context, merge workcopy.M
 		}
 	}
 	plan.textConflicts = textConflicts
-	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, plan.Tree, chosenFiles)
+	plan.Tree, err = s.repo.ReplaceFiles(ctx, plan.Tree, chosenFiles)
 	return err
 }
 
 // removeSquashedCarries removes from job.ours the carried versions that job.theirs has. The squash would otherwise
 // not change those files, and a submit would withhold them as unedited carries.
 func (s *Session) removeSquashedCarries(ctx context.Context, job *mergeJob) error {
-	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: job.scope}, job.ours)
+	local, err := s.readCarries(ctx, api.Branch{Name: s.repo.Branch, Scope: job.scope}, job.ours)
 	if err != nil {
 		return err
 	}
@@ -323,7 +328,7 @@ func (s *Session) removeSquashedCarries(ctx context.Context, job *mergeJob) erro
 				return err
 			}
 		}
-		theirs, err := s.workingCopy.LookUpFile(job.theirs, file.Path)
+		theirs, err := s.repo.LookUpFile(job.theirs, file.Path)
 		if err != nil {
 			return err
 		}
@@ -346,15 +351,15 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	textConflicts := job.plan.textConflicts
 	if len(textConflicts) > 0 {
 		// PrepareUpdate would stage a file that already has the merged content, and Git starts no merge then.
-		changedPaths, err := s.workingCopy.ListDifferentPaths(ctx, job.ours, job.merged)
+		changedPaths, err := s.repo.ListDifferentPaths(ctx, job.ours, job.merged)
 		if err != nil {
 			return err
 		}
-		if err := s.workingCopy.CheckStartMerge(ctx, append(changedPaths, result.Corrected...)); err != nil {
+		if err := checkout.CheckStartMerge(ctx, s.repo, append(changedPaths, result.Corrected...)); err != nil {
 			return err
 		}
 	}
-	if err := s.workingCopy.PrepareUpdate(ctx, job.merged); err != nil {
+	if err := checkout.PrepareUpdate(ctx, s.repo, job.merged); err != nil {
 		return err
 	}
 	ledger, err := s.store.ReadLedger()
@@ -365,7 +370,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 		return s.explainMergeLockRefusal(ctx, job, err)
 	}
 	if len(textConflicts) == 0 {
-		if job.merged != s.workingCopy.Head {
+		if job.merged != s.repo.Head {
 			result.Revision = job.merged.String()
 		}
 		return s.moveBranch(ctx, job.merged)
@@ -373,7 +378,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if err := s.moveBranch(ctx, job.ours); err != nil {
 		return err
 	}
-	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, textConflicts); err != nil {
+	if err := checkout.StartMerge(ctx, s.repo, job.merged, job.theirs, textConflicts); err != nil {
 		return err
 	}
 	if err := s.recordMergeLocks(result.Locks, ledger.Held); err != nil {
@@ -383,8 +388,8 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if job.isSquash {
 		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
 	}
-	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone, and "git add" no delete there.
-		paths := explain.QuotePaths(mapSlice(textConflicts, s.workingCopy.GetRelativePath)...)
+	if snapshot.IsSparse(s.repo) { // "git commit" stages no file outside the cone, and "git add" no delete there.
+		paths := explain.QuotePaths(mapSlice(textConflicts, s.repo.GetRelativePath)...)
 		commit = "git update-index --add --remove --ignore-skip-worktree-entries -- " + paths + " && " + strings.TrimSpace(commit)
 	} else {
 		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
@@ -400,10 +405,10 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 // explainMergeLockRefusal advises a rescue if cause refuses the lock of a file whose unpushed edit lacks the head.
 // cause advises a sync, which on a rewritten branch advises this merge again.
 func (s *Session) explainMergeLockRefusal(ctx context.Context, job mergeJob, cause error) error {
-	if job.sourceBranch != s.workingCopy.Branch || !isRefusedOnlyAs(cause, api.CodeBehind) {
+	if job.sourceBranch != s.repo.Branch || !isRefusedOnlyAs(cause, api.CodeBehind) {
 		return cause
 	}
-	local, err := s.readLocalCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: job.scope})
+	local, err := s.readLocalCarries(ctx, api.Branch{Name: s.repo.Branch, Scope: job.scope})
 	if err != nil {
 		return err
 	}
@@ -417,7 +422,7 @@ func (s *Session) explainMergeLockRefusal(ctx context.Context, job mergeJob, cau
 func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, result *MergeResult) error {
 	var requests []api.LockRequest
 	for _, lock := range needed {
-		branch := cmp.Or(lock.Branch, s.workingCopy.Branch)
+		branch := cmp.Or(lock.Branch, s.repo.Branch)
 		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
 			return request.Branch == branch && request.BaseRevision == lock.BaseRevision &&
 				slices.Equal(request.MergedRevisions, lock.MergedRevisions)
@@ -468,21 +473,21 @@ func (s *Session) lockAbsentPaths(ctx context.Context, request api.LockRequest) 
 
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.
 func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command string) error {
-	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](cause)
+	blocked, isBlocked := errors.AsType[*checkout.BlockedError](cause)
 	if !isBlocked {
 		return explainObstruction(cause)
 	}
 	if err := s.refuseUnchosenPaths(ctx, blocked.Paths); err != nil {
 		return err
 	}
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil {
 		return err
 	}
 	// A commit of such a path has no change, and leaves its conflict in the index.
 	deletedConflicts := slices.DeleteFunc(slices.Clone(blocked.Paths), func(path string) bool {
 		conflict, isUnmerged := unmerged[path]
-		return !isUnmerged || !conflict.Ours.IsAbsent() || s.workingCopy.IsOnDisk(path)
+		return !isUnmerged || !conflict.Ours.IsAbsent() || s.repo.IsOnDisk(path)
 	})
 	if len(deletedConflicts) > 0 {
 		return refuse(CodeLocalEdits, "The conflict of the deleted "+summarizePaths(deletedConflicts)+" is not marked as resolved. Nothing was changed.",
@@ -498,7 +503,7 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 	paths := selected.listPaths()
 	command = `git commit -m "Describe the change" -- ` + explain.QuotePathspecs(paths...) + " && " + command
 	// "git add" fails for a path whose delete is already staged.
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !s.workingCopy.IsOnDisk(path) })
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !s.repo.IsOnDisk(path) })
 	if len(paths) > 0 {
 		command = "git add --force -- " + explain.QuotePathspecs(paths...) + " && " + command
 	}
@@ -507,7 +512,7 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 		"Commit them and merge again:  "+command)
 }
 
-func describeMergeOutcome(ours, merged workcopy.File) string {
+func describeMergeOutcome(ours, merged gitrepo.File) string {
 	switch {
 	case ours.IsAbsent() && merged.IsAbsent():
 		return "Did not add"

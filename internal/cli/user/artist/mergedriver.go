@@ -9,7 +9,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -39,7 +40,7 @@ func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case len(reply.Files) == 0:
 		return s.mergeByLine(ctx, files)
-	case len(listMergeHeads()) == 0 && s.workingCopy.GetOperationInProgress() != "rebase":
+	case len(listMergeHeads()) == 0 && s.repo.GetOperationInProgress() != "rebase":
 		// A cherry-pick selects one change, and the order of two links does not say whether the later one has the earlier one's.
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case reply.Files[0].Revision == theirs:
@@ -60,16 +61,16 @@ func (f DriverFiles) selectTheirs() error {
 // working files that the result changes. It would leave that edit in place, where "git add" makes it the resolution, and
 // the server accepts a holder's resolution as an edit of the latest version.
 func (s *Session) protectUncommittedEdit(ctx context.Context, files DriverFiles) error {
-	committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, files.Path)
+	committed, err := s.repo.LookUpFile(s.repo.Head, files.Path)
 	if err != nil {
 		return err
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, []string{files.Path}, false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, []string{files.Path}, false)
 	if err != nil || working[0].IsAbsent() || working[0].ID == committed.ID {
 		return err
 	}
 	// Git protects nothing if ours is the index, as in "stash pop", or if theirs is the working file, as in "switch --merge".
-	sides, err := s.workingCopy.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
+	sides, err := s.repo.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
 	if err != nil || sides[0] != committed.ID || sides[1] == working[0].ID {
 		return err
 	}
@@ -100,7 +101,7 @@ func (s *Session) planDriverFiles(ctx context.Context, files DriverFiles) (_ *ap
 	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
 		return nil, "", err
 	}
-	entries, err := s.workingCopy.LookUpVersions(files.Path, commits...)
+	entries, err := s.repo.LookUpVersions(files.Path, commits...)
 	if err != nil {
 		return nil, "", err
 	}
@@ -118,7 +119,7 @@ func (s *Session) planDriverFiles(ctx context.Context, files DriverFiles) (_ *ap
 		if !commits[index].IsZero() && content.ID == entries[index].ID {
 			query.commits = append(query.commits, commits[index])
 		} else {
-			query.addVirtualCommit([]workcopy.File{content})
+			query.addVirtualCommit([]gitrepo.File{content})
 		}
 	}
 	revisions := formatIDs(query.commits)
@@ -140,10 +141,10 @@ func (s *Session) planDriverFiles(ctx context.Context, files DriverFiles) (_ *ap
 // guessDriverCommits returns the base, ours and theirs, with zero for an unknown one. Git gives a
 // driver no commits, but "git merge" names the other side in a variable GITHEAD_<id>.
 func (s *Session) guessDriverCommits(ctx context.Context) (commits []oid.ID, err error) {
-	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: s.workingCopy.Head, theirsIndex: oid.Zero}
+	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: s.repo.Head, theirsIndex: oid.Zero}
 	if mergeHeads := listMergeHeads(); len(mergeHeads) == 1 {
 		commits[theirsIndex] = mergeHeads[0]
-		commits[baseIndex], err = s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, mergeHeads[0])
+		commits[baseIndex], err = s.repo.FindMergeBase(ctx, s.repo.Head, mergeHeads[0])
 	}
 	return commits, err
 }
@@ -164,19 +165,19 @@ func listMergeHeads() []oid.ID {
 // hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides
 // added.
 func (s *Session) hashDriverFile(
-	ctx context.Context, temporaryFile string, guessed workcopy.File, isBase bool,
-) (workcopy.File, error) {
+	ctx context.Context, temporaryFile string, guessed gitrepo.File, isBase bool,
+) (gitrepo.File, error) {
 	if temporaryFile == "" {
 		return guessed, nil
 	}
 	if info, err := os.Stat(temporaryFile); err != nil || (isBase && info.Size() == 0) {
-		return workcopy.File{Path: guessed.Path}, err
+		return gitrepo.File{Path: guessed.Path}, err
 	}
-	ids, err := s.workingCopy.HashFiles(ctx, []string{temporaryFile}, "--no-filters")
+	ids, err := s.repo.HashFiles(ctx, []string{temporaryFile}, "--no-filters")
 	if err != nil {
-		return workcopy.File{}, err
+		return gitrepo.File{}, err
 	}
-	return workcopy.File{Path: guessed.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+	return gitrepo.File{Path: guessed.Path, Mode: object.ModeFile, ID: ids[0]}, nil
 }
 
 // mergeByLine serves a file that only this branch's attributes mark as unmergeable.
@@ -188,7 +189,7 @@ func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
 	if _, isPointer := lfspointer.Parse(content); isPointer || files.Base == "" {
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	}
-	err = s.workingCopy.Git.Run(
+	err = s.repo.Git.Run(
 		ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs,
 	)
 	if _, isConflict := errors.AsType[*gitcli.Error](err); isConflict {
@@ -201,6 +202,6 @@ func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
 
 // findOperationBranch is findBranch for a working copy that may be in a rebase, where HEAD is detached.
 func (s *Session) findOperationBranch(ctx context.Context) (api.Branch, error) {
-	branch, _, err := s.findNamedBranch(ctx, s.workingCopy.GetOperationBranch())
+	branch, _, err := s.findNamedBranch(ctx, s.repo.GetOperationBranch())
 	return branch, err
 }

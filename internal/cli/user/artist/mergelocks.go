@@ -26,12 +26,12 @@ type mergeLocks struct {
 }
 
 func (s *Session) getMergeLocksPath() string {
-	return filepath.Join(s.workingCopy.GetGitDirectory(), mergeLocksName)
+	return filepath.Join(s.repo.GetGitDirectory(), mergeLocksName)
 }
 
-// recordMergeLocks follows the start of a merge that has conflicts. heldBefore is lockview.Ledger.Held from before it took locks.
+// recordMergeLocks follows the start of a merge that has conflicts. heldBefore is localstate.Ledger.Held from before it took locks.
 func (s *Session) recordMergeLocks(locks []api.Lock, heldBefore map[string]api.Lock) error {
-	record := mergeLocks{Head: s.workingCopy.Head, MergeHead: s.workingCopy.GetMergeHead()}
+	record := mergeLocks{Head: s.repo.Head, MergeHead: s.repo.GetMergeHead()}
 	for _, lock := range locks {
 		if _, wasHeld := heldBefore[lock.ID]; !wasHeld {
 			record.LockIDs = append(record.LockIDs, lock.ID)
@@ -54,7 +54,7 @@ func (s *Session) readMergeLocks() (locks []api.Lock, _ error) {
 	if err == nil {
 		err = json.Unmarshal(encoded, &record)
 	}
-	if err != nil || record.Head != s.workingCopy.Head || record.MergeHead != s.workingCopy.GetMergeHead() {
+	if err != nil || record.Head != s.repo.Head || record.MergeHead != s.repo.GetMergeHead() {
 		return nil, err
 	}
 	ledger, err := s.store.ReadLedger()

@@ -8,7 +8,10 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -21,7 +24,7 @@ type mergeContext struct {
 	// sourceBranch is the branch that the user named, or "".
 	sourceBranch string
 	// keepsOurs and takesTheirs are the user's choices for true conflicts.
-	keepsOurs, takesTheirs workcopy.Matcher
+	keepsOurs, takesTheirs pathspec.Matcher
 	isSquash               bool
 	// omittedPaths keep the version of the first parent in a squash.
 	omittedPaths []string
@@ -29,7 +32,7 @@ type mergeContext struct {
 
 // mergePlan is the server's plan, applied to Git's result.
 type mergePlan struct {
-	workcopy.Resolution
+	rewrite.Resolution
 	// correctedPaths are the files for which the plan has replaced or decided that result.
 	correctedPaths []string
 	// locks are needed for the files whose result is an edit in the current scope.
@@ -57,7 +60,7 @@ func (p *mergePlan) extend(other mergePlan) {
 }
 
 // planMerge asks the server to decide the unmergeable files of merge, and applies the answer.
-func (s *Session) planMerge(ctx context.Context, merge workcopy.Merge, shared mergeContext) (mergePlan, error) {
+func (s *Session) planMerge(ctx context.Context, merge rewrite.Merge, shared mergeContext) (mergePlan, error) {
 	request, err := s.buildMergeRequest(ctx, merge, shared)
 	if err != nil {
 		return mergePlan{}, err
@@ -77,16 +80,16 @@ func (s *Session) planMerge(ctx context.Context, merge workcopy.Merge, shared me
 }
 
 func (s *Session) buildMergeRequest(
-	ctx context.Context, merge workcopy.Merge, shared mergeContext,
+	ctx context.Context, merge rewrite.Merge, shared mergeContext,
 ) (api.MergeRequest, error) {
 	request := api.MergeRequest{
-		Scope: shared.scope, Kind: api.MergeKindMerge, OldTip: formatID(s.workingCopy.SharedBase),
+		Scope: shared.scope, Kind: api.MergeKindMerge, OldTip: formatID(s.repo.SharedBase),
 		Base: formatID(merge.Base), Ours: formatID(merge.Ours), Theirs: formatID(merge.Theirs),
 		BaseRevision: s.getBaseRevision(), SourceBranch: shared.sourceBranch,
 		ConflictPaths: mapSlice(merge.Conflicts, api.EncodePath),
 	}
-	if s.base == s.workingCopy.SharedBase {
-		request.LockBranch = s.workingCopy.Branch
+	if s.base == s.repo.SharedBase {
+		request.LockBranch = s.repo.Branch
 	}
 	switch {
 	case merge.IsCherryPick:
@@ -94,11 +97,11 @@ func (s *Session) buildMergeRequest(
 	case shared.isSquash:
 		request.Kind, request.OmittedPaths = api.MergeKindSquash, mapSlice(shared.omittedPaths, api.EncodePath)
 	}
-	drafts, err := s.workingCopy.ListDrafts(ctx, merge.Ours, merge.Theirs)
+	drafts, err := snapshot.ListDrafts(ctx, s.repo, merge.Ours, merge.Theirs)
 	if err != nil {
 		return request, err
 	}
-	result, err := s.workingCopy.DescribeTree(ctx, merge.Tree, merge.Ours, merge.Theirs)
+	result, err := snapshot.DescribeTree(ctx, s.repo, merge.Tree, merge.Ours, merge.Theirs)
 	if err != nil {
 		return request, err
 	}
@@ -109,17 +112,17 @@ func (s *Session) buildMergeRequest(
 }
 
 // listResolvedPaths returns the encoded paths of merge.Resolved, except those committed with conflict markers.
-func (s *Session) listResolvedPaths(ctx context.Context, merge workcopy.Merge) ([]string, error) {
+func (s *Session) listResolvedPaths(ctx context.Context, merge rewrite.Merge) ([]string, error) {
 	var paths []string
 	for _, path := range merge.Resolved {
-		sides, err := s.workingCopy.LookUpVersions(path, merge.Ours, merge.Theirs)
+		sides, err := s.repo.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
 			return nil, err
 		}
-		file, err := s.workingCopy.LookUpInTree(merge.Tree, path)
+		file, err := s.repo.LookUpInTree(merge.Tree, path)
 		hasMarkers := false
 		if err == nil && !slices.Contains(sides, file) {
-			hasMarkers, err = s.workingCopy.HasCommittedMarkers(ctx, file)
+			hasMarkers, err = snapshot.HasCommittedMarkers(ctx, s.repo, file)
 		}
 		if err != nil {
 			return nil, err
@@ -145,7 +148,7 @@ func addChoices(request *api.MergeRequest, conflicts []api.MergeConflict, shared
 	return hasChoice
 }
 
-func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, reply api.MergeReply) (mergePlan, error) {
+func (s *Session) applyMergeReply(ctx context.Context, merge rewrite.Merge, reply api.MergeReply) (mergePlan, error) {
 	plan := mergePlan{locks: reply.Locks}
 	plan.CarriedRevisions = reply.CarriedRevisions
 	for _, conflict := range reply.Conflicts {
@@ -159,14 +162,14 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	if err != nil {
 		return plan, err
 	}
-	plan.correctedPaths = mapSlice(files, func(file workcopy.File) string { return file.Path })
-	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
+	plan.correctedPaths = mapSlice(files, func(file gitrepo.File) string { return file.Path })
+	isDecided := pathspec.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
-	lostEdits, err := s.workingCopy.ListLostEdits(ctx, merge, mapSlice(reply.RenamedEdits, api.DecodePath), files)
+	lostEdits, err := rewrite.ListLostEdits(ctx, s.repo, merge, mapSlice(reply.RenamedEdits, api.DecodePath), files)
 	if err != nil {
 		return plan, err
 	}
-	lostDeletes, err := s.workingCopy.ListLostDeletes(ctx, merge, files)
+	lostDeletes, err := rewrite.ListLostDeletes(ctx, s.repo, merge, files)
 	if err != nil {
 		return plan, err
 	}
@@ -178,8 +181,8 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 			plan.textConflicts = append(plan.textConflicts, file.Path)
 		}
 	}
-	plan.Tree, err = s.workingCopy.ReplaceInMerge(ctx, merge, append(files, lostEdits...))
-	if errors.Is(err, workcopy.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
+	plan.Tree, err = rewrite.ReplaceInMerge(ctx, s.repo, merge, append(files, lostEdits...))
+	if errors.Is(err, gitrepo.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
 		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil
 	}
@@ -188,8 +191,8 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 
 // loadPlannedFiles downloads the revisions that are not the merge's own.
 func (s *Session) loadPlannedFiles(
-	ctx context.Context, merge workcopy.Merge, planned []api.PlannedFile,
-) ([]workcopy.File, error) {
+	ctx context.Context, merge rewrite.Merge, planned []api.PlannedFile,
+) ([]gitrepo.File, error) {
 	revisions := map[string]oid.ID{formatID(merge.Ours): merge.Ours, formatID(merge.Theirs): merge.Theirs}
 	var links []api.Link
 	for _, file := range planned {
@@ -204,14 +207,14 @@ func (s *Session) loadPlannedFiles(
 		}
 		maps.Copy(revisions, fetched)
 	}
-	files := make([]workcopy.File, len(planned))
+	files := make([]gitrepo.File, len(planned))
 	for index, file := range planned {
-		tree, err := s.workingCopy.GetTreeID(revisions[file.Revision])
+		tree, err := s.repo.GetTreeID(revisions[file.Revision])
 		if err == nil {
-			files[index], err = s.workingCopy.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
+			files[index], err = s.repo.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
 		}
 		if err == nil && !tree.IsZero() {
-			files[index], err = s.workingCopy.MergeMode(files[index], merge.Base, merge.Ours, merge.Theirs)
+			files[index], err = s.repo.MergeMode(files[index], merge.Base, merge.Ours, merge.Theirs)
 		}
 		if err != nil {
 			return nil, err
@@ -221,8 +224,8 @@ func (s *Session) loadPlannedFiles(
 }
 
 // getConflictError returns nil if the plan has a result without the user's help.
-func (p *mergePlan) getConflictError(merge workcopy.Merge) error {
-	conflict := &workcopy.ConflictError{
+func (p *mergePlan) getConflictError(merge rewrite.Merge) error {
+	conflict := &rewrite.ConflictError{
 		Paths: slices.Concat(p.stalePaths, p.undecidedPaths, p.textConflicts), StalePaths: p.stalePaths,
 	}
 	if merge.IsCherryPick {
@@ -236,15 +239,15 @@ func (p *mergePlan) getConflictError(merge workcopy.Merge) error {
 }
 
 // integrate returns the local commits on top of target, a commit of scope. It returns a
-// *workcopy.ConflictError for the files that the user must decide.
+// *rewrite.ConflictError for the files that the user must decide.
 func (s *Session) integrate(ctx context.Context, scope string, local, target oid.ID) (oid.ID, error) {
-	return s.workingCopy.Integrate(ctx, local, target, s.listRewritable, s.newResolver(ctx, scope))
+	return rewrite.Integrate(ctx, s.repo, local, target, s.listRewritable, s.newResolver(ctx, scope))
 }
 
 // newResolver decides merges by the chains of scope, for commands that cannot ask the user.
 // A committed merge keeps the user's version of an undecided file, which its push then judges.
-func (s *Session) newResolver(ctx context.Context, scope string) workcopy.Resolver {
-	return func(merge workcopy.Merge) (workcopy.Resolution, error) {
+func (s *Session) newResolver(ctx context.Context, scope string) rewrite.Resolver {
+	return func(merge rewrite.Merge) (rewrite.Resolution, error) {
 		plan, err := s.planMerge(ctx, merge, mergeContext{scope: scope})
 		if merge.IsCommitted {
 			plan.stalePaths = slices.DeleteFunc(plan.stalePaths, isNoConflictOf(merge))
@@ -254,7 +257,7 @@ func (s *Session) newResolver(ctx context.Context, scope string) workcopy.Resolv
 	}
 }
 
-func isNoConflictOf(merge workcopy.Merge) func(path string) bool {
-	isConflict := workcopy.MatchFiles(merge.Conflicts)
+func isNoConflictOf(merge rewrite.Merge) func(path string) bool {
+	isConflict := pathspec.MatchFiles(merge.Conflicts)
 	return func(path string) bool { return !isConflict(path) }
 }

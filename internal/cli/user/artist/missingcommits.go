@@ -6,7 +6,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -46,8 +47,8 @@ func (c *refCheck) getCommitKey(branch string, commit oid.ID) branchCommit {
 }
 
 // findMissingAncestors fills c.missingCommits.
-func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workcopy.KeptRef) error {
-	c.missingCommits = map[branchCommit]workcopy.CommitSummary{}
+func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []history.KeptRef) error {
+	c.missingCommits = map[branchCommit]history.CommitSummary{}
 	tipsByBranch := map[string][]oid.ID{}
 	for _, candidate := range candidates {
 		key := c.getCommitKey(candidate.Branch, candidate.Commit)
@@ -64,13 +65,13 @@ func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workco
 // walkMissingAncestors asks about the ancestors of tips, newest first, until every
 // path has ended at a commit that a majority has. branch may be empty.
 func (c *refCheck) walkMissingAncestors(ctx context.Context, branch string, tips []oid.ID) error {
-	buildQuery := func(commit workcopy.CommitSummary) api.BranchRevision {
+	buildQuery := func(commit history.CommitSummary) api.BranchRevision {
 		return api.BranchRevision{Branch: branch, Revision: commit.ID.String()}
 	}
 	var stored []oid.ID
 	for missingCount := 0; ; {
-		commits, err := c.workingCopy.SummarizeCommits(ctx, tips, stored, 2*missingCount+walkBatchSize)
-		commits = slices.DeleteFunc(commits, func(commit workcopy.CommitSummary) bool { return c.isMissing(branch, commit.ID) })
+		commits, err := history.SummarizeCommits(ctx, c.repo, tips, stored, 2*missingCount+walkBatchSize)
+		commits = slices.DeleteFunc(commits, func(commit history.CommitSummary) bool { return c.isMissing(branch, commit.ID) })
 		if err != nil || len(commits) == 0 {
 			return err
 		}
@@ -95,8 +96,8 @@ func (c *refCheck) isMissing(branch string, commit oid.ID) bool {
 }
 
 // listMissingAncestors returns tip and its ancestors, breadth first, as far as they are missing from branch.
-func (c *refCheck) listMissingAncestors(branch string, tip oid.ID) []workcopy.CommitSummary {
-	var commits []workcopy.CommitSummary
+func (c *refCheck) listMissingAncestors(branch string, tip oid.ID) []history.CommitSummary {
+	var commits []history.CommitSummary
 	isVisited := map[oid.ID]bool{}
 	for queue := []oid.ID{tip}; len(queue) > 0; queue = queue[1:] {
 		if commit, isMissing := c.missingCommits[c.getCommitKey(branch, queue[0])]; isMissing && !isVisited[commit.ID] {
@@ -113,12 +114,12 @@ type commitGraph struct {
 	err           error
 }
 
-func newCommitGraph(ctx context.Context, workingCopy *workcopy.Copy) *commitGraph {
+func newCommitGraph(ctx context.Context, repo *gitrepo.Repository) *commitGraph {
 	return &commitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
-		if absent, err := workingCopy.ListMissingCommits(ctx, left, right); err != nil || len(absent) > 0 {
+		if absent, err := repo.ListMissingCommits(ctx, left, right); err != nil || len(absent) > 0 {
 			return oid.Zero, err
 		}
-		return workingCopy.FindMergeBase(ctx, left, right)
+		return repo.FindMergeBase(ctx, left, right)
 	}}
 }
 

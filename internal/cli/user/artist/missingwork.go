@@ -13,9 +13,11 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -29,23 +31,23 @@ const (
 
 // missingWork is a kept ref whose commit a majority does not have.
 type missingWork struct {
-	workcopy.KeptRef
+	history.KeptRef
 	// commits are its ancestors that a majority does not have either. There are none if
 	// another branch has the commit, so that only the creation or a fast-forward of Branch is missing.
-	commits []workcopy.CommitSummary
+	commits []history.CommitSummary
 	// isOwn has those of commits that the user has committed, or that a push of this clone brought to Branch.
 	isOwn map[oid.ID]bool
 	// lostTip is the tip of the newest lost push of this clone that Commit contains, or zero.
 	lostTip oid.ID
 }
 
-// listCommits returns the user's or the others' missing commits, except merges.
-func (w *missingWork) listCommits(isOwn bool) []workcopy.CommitSummary {
-	return slices.DeleteFunc(selectNonMerges(w.commits), func(commit workcopy.CommitSummary) bool { return w.isOwn[commit.ID] != isOwn })
+// ListCommits returns the user's or the others' missing commits, except merges.
+func (w *missingWork) listCommits(isOwn bool) []history.CommitSummary {
+	return slices.DeleteFunc(selectNonMerges(w.commits), func(commit history.CommitSummary) bool { return w.isOwn[commit.ID] != isOwn })
 }
 
-func selectNonMerges(commits []workcopy.CommitSummary) []workcopy.CommitSummary {
-	return slices.DeleteFunc(slices.Clone(commits), func(commit workcopy.CommitSummary) bool { return len(commit.Parents) > 1 })
+func selectNonMerges(commits []history.CommitSummary) []history.CommitSummary {
+	return slices.DeleteFunc(slices.Clone(commits), func(commit history.CommitSummary) bool { return len(commit.Parents) > 1 })
 }
 
 // keepProvisionalPush protects revision, whose push to refName was accepted as provisional.
@@ -55,14 +57,14 @@ func keepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, refNa
 		branch = strings.TrimPrefix(refName, api.BranchRefPrefix)
 	}
 	// The push has been accepted, so an interrupt must not skip its record.
-	return workcopy.KeepProvisionalPush(context.WithoutCancel(ctx), git, revision, branch)
+	return history.KeepProvisionalPush(context.WithoutCancel(ctx), git, revision, branch)
 }
 
 // keepIfProvisional protects the commit of an accepted push that only one replica has stored.
 func (s *Session) keepIfProvisional(
 	ctx context.Context,
-	request workcopy.PushRequest,
-	result workcopy.PushResult,
+	request gittransfer.PushRequest,
+	result gittransfer.PushResult,
 ) error {
 	if !(remote.PushReport{Messages: result.Messages}).IsProvisional() {
 		return nil
@@ -114,7 +116,7 @@ func (s *Session) refuseLostScope(ctx context.Context, branch api.Branch) error 
 	}
 	return refuse(api.CodeAmbiguousScope,
 		"Branch "+explain.FormatName(branch.Name)+" was in scope "+explain.FormatName(last.Scope)+" before the server lost it. Nothing was pushed.",
-		"Create it there again:  "+shellescape.QuoteCommand([]string{"git", "push", "-u", "-o", "scope=" + last.Scope, s.workingCopy.Remote, branch.Name}))
+		"Create it there again:  "+shellescape.QuoteCommand([]string{"git", "push", "-u", "-o", "scope=" + last.Scope, s.repo.Remote, branch.Name}))
 }
 
 // RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused
@@ -131,7 +133,7 @@ func (s *Session) RecoverFromRestore(ctx context.Context, err error) bool {
 func (s *Session) RefuseMissingWork(ctx context.Context) error {
 	missing, _, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.
 	isOwnOnBranch := func(work missingWork) bool {
-		return work.Branch == s.workingCopy.Branch && (len(work.listCommits(true)) > 0 || len(work.commits) == 0)
+		return work.Branch == s.repo.Branch && (len(work.listCommits(true)) > 0 || len(work.commits) == 0)
 	}
 	if !slices.ContainsFunc(missing, isOwnOnBranch) {
 		return nil
@@ -146,12 +148,12 @@ func isEpochNew(config gitcli.Config, epoch string) bool {
 
 // reportLocksLostInRestore tells of the locks that the clone knew of and a restored cluster does not have.
 func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
-	if epoch := s.remote.GetEpoch(); len(lost) == 0 || epoch == "" || !isEpochNew(s.workingCopy.Config, epoch) {
+	if epoch := s.remote.GetEpoch(); len(lost) == 0 || epoch == "" || !isEpochNew(s.repo.Config, epoch) {
 		return
 	}
 	var paths []string
 	for _, lock := range lost {
-		paths = append(paths, s.workingCopy.GetRelativePath(lock.Path))
+		paths = append(paths, s.repo.GetRelativePath(lock.Path))
 	}
 	slices.Sort(paths)
 	lines := []string{
@@ -169,11 +171,11 @@ func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
 // the server. isRewound reports that the remote-tracking refs or their reflogs had missing commits.
 func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, isRewound bool, err error) {
 	epoch := s.remote.GetEpoch()
-	isRestored := isEpochNew(s.workingCopy.Config, epoch)
-	if epoch == "" || (!isRestored && !s.workingCopy.MayHaveKeptRefs()) {
+	isRestored := isEpochNew(s.repo.Config, epoch)
+	if epoch == "" || (!isRestored && !history.MayHaveKeptRefs(s.repo)) {
 		return nil, false, nil
 	}
-	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	kept, err := history.ListKeptRefs(ctx, s.repo.Git)
 	if err != nil || (len(kept) == 0 && !isRestored) {
 		return nil, false, err
 	}
@@ -190,7 +192,7 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 			return nil, false, err
 		}
 	}
-	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record, kept: kept, isRestored: isRestored}
+	check := &refCheck{repo: s.repo, server: s.server, store: s.store, record: record, kept: kept, isRestored: isRestored}
 	if missing, err = check.run(ctx); errors.Is(err, errStale) && !isRestored {
 		missing, err = check.runPerBranch(ctx)
 	}
@@ -198,10 +200,10 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 		return nil, false, err
 	}
 	if isRestored {
-		err = s.workingCopy.Git.WriteConfig(ctx, epochKey, epoch)
+		err = s.repo.Git.WriteConfig(ctx, epochKey, epoch)
 	}
 	if err == nil && check.isRewound {
-		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+		s.base, err = history.FindBaseRevision(ctx, s.repo)
 	}
 	return missing, check.isRewound, err
 }
@@ -209,7 +211,7 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 // runPerBranch is run for the branches of c.kept that are not stale. While a replay keeps failing, the replica's
 // reply is stale only if it concerns a branch whose provisional tip is still served. A fetch rewinds the others.
 func (c *refCheck) runPerBranch(ctx context.Context) (missing []missingWork, _ error) {
-	keptByBranch := map[string][]workcopy.KeptRef{}
+	keptByBranch := map[string][]history.KeptRef{}
 	for _, ref := range c.kept {
 		keptByBranch[ref.Branch] = append(keptByBranch[ref.Branch], ref)
 	}
@@ -229,9 +231,9 @@ func (c *refCheck) runPerBranch(ctx context.Context) (missing []missingWork, _ e
 
 // archiveWork ends the reports of work and of its lost pushes, and leaves its commits in the clone.
 func (s *Session) archiveWork(ctx context.Context, work missingWork) (archivedName string, _ error) {
-	graph := newCommitGraph(ctx, s.workingCopy)
-	err := s.store.UpdatePushRecord(func(record *lockview.PushRecord) {
-		record.SettleUpdates(func(update lockview.RefUpdate) bool {
+	graph := newCommitGraph(ctx, s.repo)
+	err := s.store.UpdatePushRecord(func(record *localstate.PushRecord) {
+		record.SettleUpdates(func(update localstate.RefUpdate) bool {
 			pushed := cmp.Or(update.Submitted, update.NewTip)
 			return update.IsFastForward() && update.GetBranch() == work.Branch && graph.FindMergeBase(pushed, work.Commit) == pushed
 		})
@@ -240,8 +242,8 @@ func (s *Session) archiveWork(ctx context.Context, work missingWork) (archivedNa
 		return "", err
 	}
 	oldName := work.GetName()
-	work.Kind = workcopy.KeptArchived
-	return work.GetName(), workcopy.WriteRefs(ctx, s.workingCopy.Git, map[string]oid.ID{oldName: oid.Zero, work.GetName(): work.Commit})
+	work.Kind = history.KeptArchived
+	return work.GetName(), gitrepo.WriteRefs(ctx, s.repo.Git, map[string]oid.ID{oldName: oid.Zero, work.GetName(): work.Commit})
 }
 
 // archiveRescuedWork archives the missing work that a rescue has rewritten by moving the current branch from oldTip
@@ -249,11 +251,11 @@ func (s *Session) archiveWork(ctx context.Context, work missingWork) (archivedNa
 func (s *Session) archiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID) error {
 	missing, _, err := s.findMissingWork(ctx)
 	for _, work := range missing {
-		if work.Branch != s.workingCopy.Branch && work.Branch != s.workingCopy.GetUpstream(s.workingCopy.Branch) {
+		if work.Branch != s.repo.Branch && work.Branch != s.repo.GetUpstream(s.repo.Branch) {
 			continue
 		}
-		wasContained, oldError := s.workingCopy.IsAncestor(ctx, work.Commit, oldTip)
-		isContained, newError := s.workingCopy.IsAncestor(ctx, work.Commit, newTip)
+		wasContained, oldError := s.repo.IsAncestor(ctx, work.Commit, oldTip)
+		isContained, newError := s.repo.IsAncestor(ctx, work.Commit, newTip)
 		if err = cmp.Or(oldError, newError); err == nil && wasContained && !isContained {
 			_, err = s.archiveWork(ctx, work)
 		}
@@ -266,10 +268,10 @@ func (s *Session) archiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID)
 
 func describeMissingWork(missing []missingWork) string {
 	var lines []string
-	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptLost }) {
+	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == history.KeptLost }) {
 		lines = append(lines, "The server was restored to an earlier state, and lost the commits that were pushed after it.")
 	}
-	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptProvisional }) {
+	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == history.KeptProvisional }) {
 		lines = append(lines, "A provisional push has not reached the other offices.",
 			"It arrives by itself only if its replica reconnects with its disk.")
 	}
@@ -303,7 +305,7 @@ func (w *missingWork) describe() []string {
 	return lines
 }
 
-func formatAuthors(commits []workcopy.CommitSummary) string {
+func formatAuthors(commits []history.CommitSummary) string {
 	isAuthor := map[string]bool{}
 	for _, commit := range commits {
 		isAuthor[explain.FormatName(commit.AuthorName)] = true

@@ -9,7 +9,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -56,7 +57,7 @@ func isOffline(err error) bool {
 
 // localView is the clone's knowledge of one scope: the view, corrected by the ledger.
 type localView struct {
-	lockview.View
+	localstate.View
 	scope string
 	// locks are the live locks by file.
 	locks map[filekey.Key]api.Lock
@@ -106,13 +107,13 @@ func convertRecord(record api.Record) api.Lock {
 // checkFilesOffline is the offline form of the server's check. The view knows a file's
 // head only if it changed while the clone followed the feed.
 func (s *Session) checkFilesOffline(ctx context.Context, view localView, paths []string) ([]api.FileStatus, error) {
-	unmergeable, err := s.workingCopy.FindUnmergeableOnDisk(ctx, paths)
+	unmergeable, err := snapshot.FindUnmergeableOnDisk(ctx, s.repo, paths)
 	if err != nil {
 		return nil, err
 	}
 	statuses := make([]api.FileStatus, len(paths))
 	for index, path := range paths {
-		baseFile, err := s.workingCopy.LookUpFile(s.base, path)
+		baseFile, err := s.repo.LookUpFile(s.base, path)
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -42,19 +43,19 @@ func (s *Session) isDivergentEdit(ctx context.Context, edit branchEdit) (bool, e
 		return false, nil
 	}
 	// An abandoned edit, which a pushed one has superseded, would keep every later lock.
-	pushed, err := s.workingCopy.LookUpFile(s.base, edit.path)
+	pushed, err := s.repo.LookUpFile(s.base, edit.path)
 	if err != nil || (edit.isOlderThanLock && !edit.isBasedOn(pushed.ID)) {
 		return false, err
 	}
 	// The lock does not cover the branch of another working copy.
-	worktree, err := s.workingCopy.OpenWorktree(ctx, edit.branch)
+	worktree, err := s.repo.OpenWorktree(ctx, edit.branch)
 	if worktree != nil {
 		worktree.Close()
 	}
 	if worktree != nil || err != nil {
 		return false, err
 	}
-	isIncluded, err := s.workingCopy.HadContent(ctx, edit.mergeBase, s.workingCopy.Head, edit.path, edit.edited)
+	isIncluded, err := history.HadContent(ctx, s.repo, edit.mergeBase, s.repo.Head, edit.path, edit.edited)
 	return !isIncluded, err
 }
 
@@ -62,7 +63,7 @@ func (s *Session) isDivergentEdit(ctx context.Context, edit branchEdit) (bool, e
 func (s *Session) findBranchesWithEdits(
 	ctx context.Context, locks []api.Lock, isSelected branchEditFilter,
 ) (map[filekey.Key]string, error) {
-	if len(locks) == 0 || s.workingCopy.Head.IsZero() || s.workingCopy.GetOperationInProgress() != "" {
+	if len(locks) == 0 || s.repo.Head.IsZero() || s.repo.GetOperationInProgress() != "" {
 		return map[filekey.Key]string{}, nil
 	}
 	tips, err := s.listBranchesChangedUnder(ctx, locks)
@@ -71,10 +72,10 @@ func (s *Session) findBranchesWithEdits(
 	}
 	branches := map[filekey.Key]string{}
 	for _, branch := range slices.Sorted(maps.Keys(tips)) {
-		if tips[branch] == s.workingCopy.Head || chain.IsRescueBranch(branch) {
+		if tips[branch] == s.repo.Head || chain.IsRescueBranch(branch) {
 			continue
 		}
-		edits, err := s.listEditsOfBranch(ctx, s.workingCopy.Head, branch, tips[branch], locks)
+		edits, err := s.listEditsOfBranch(ctx, s.repo.Head, branch, tips[branch], locks)
 		if err != nil {
 			return nil, err
 		}
@@ -105,15 +106,15 @@ func (s *Session) listEditsOfBranch(
 	if err := s.removeCarriedFiles(ctx, branch, &unpushedEdits{isCommitted: isCommitted}); err != nil {
 		return nil, err
 	}
-	forkPoint, err := s.workingCopy.FindForkPoint(ctx, tip)
+	forkPoint, err := history.FindForkPoint(ctx, s.repo, tip)
 	if err != nil {
 		return nil, err
 	}
-	mergeBase, err := s.workingCopy.FindMergeBase(ctx, head, tip)
+	mergeBase, err := s.repo.FindMergeBase(ctx, head, tip)
 	if err != nil || mergeBase.IsZero() || forkPoint.IsZero() {
 		return nil, err
 	}
-	tipCommit, err := s.workingCopy.ReadCommit(tip)
+	tipCommit, err := s.repo.ReadCommit(tip)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +123,7 @@ func (s *Session) listEditsOfBranch(
 		if !hasCommit(lock) {
 			continue
 		}
-		versions, err := s.workingCopy.LookUpVersions(lock.Path, head, tip, forkPoint, mergeBase)
+		versions, err := s.repo.LookUpVersions(lock.Path, head, tip, forkPoint, mergeBase)
 		if err != nil {
 			return nil, err
 		}

@@ -12,7 +12,11 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -30,12 +34,12 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 	for index, lock := range locks {
 		paths[index] = lock.Path
 	}
-	files, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
+	files, err := s.repo.LookUpFiles(s.repo.Head, paths)
 	if err != nil {
 		return err
 	}
 	result, err := s.getCache().ReplacePlaceholders(ctx, files)
-	if unfiltered, isUnfiltered := errors.AsType[*workcopy.UnfilteredError](err); isUnfiltered {
+	if unfiltered, isUnfiltered := errors.AsType[*checkout.UnfilteredError](err); isUnfiltered {
 		return refuseUnfilteredFiles(unfiltered, " Your locks are held; do not edit it yet.")
 	}
 	if err == nil && result.PlaceholderCount > 0 {
@@ -48,7 +52,7 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 }
 
 // refuseUnfilteredFiles explains why placeholders remain. consequence is empty or starts with a space.
-func refuseUnfilteredFiles(cause *workcopy.UnfilteredError, consequence string) error {
+func refuseUnfilteredFiles(cause *checkout.UnfilteredError, consequence string) error {
 	paths := cause.PathsWithoutAttribute
 	if len(paths) == 0 {
 		return refuse(CodeLocalEdits,
@@ -58,7 +62,7 @@ func refuseUnfilteredFiles(cause *workcopy.UnfilteredError, consequence string) 
 	lines := []string{"A placeholder remains at " + summarizePaths(paths) + ", because the attribute filter=lfs does not apply to it in this clone." +
 		consequence, "A pattern matches another letter case only where core.ignorecase is set, as on Windows and macOS."}
 	for _, path := range paths {
-		lines = append(lines, formatAttributesAdvice(getOwnAttributesPath(path), workcopy.FormatAttributesPattern(path)+" "+workcopy.LFSAttributes))
+		lines = append(lines, formatAttributesAdvice(getOwnAttributesPath(path), lfsfiles.FormatAttributesPattern(path)+" "+lfsfiles.LFSAttributes))
 	}
 	return refuse(CodeLocalEdits, append(lines, "Then try again:  git add -- "+
 		explain.QuotePathspecs(listDistinct(mapSlice(paths, getOwnAttributesPath))...)+" && git causal download")...)
@@ -69,48 +73,48 @@ func (s *Session) refuseUnseenEdits(ctx context.Context, options SubmitOptions, 
 	if options.OverwriteUnseen {
 		return nil
 	}
-	paths, err := s.workingCopy.ListUnseenEdits(ctx, changedPaths, tip)
+	paths, err := snapshot.ListUnseenEdits(ctx, s.repo, changedPaths, tip)
 	if len(paths) == 0 {
 		return err
 	}
 	options.OverwriteUnseen = true
-	return refuseUnseenPaths(s.workingCopy, paths, "", options.formatCommitCommand())
+	return refuseUnseenPaths(s.repo, paths, "", options.formatCommitCommand())
 }
 
 // refuseUnseenPush is refuseUnseenEdits for a "git push" of refspec.
 func refuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, refspec string) error {
 	source, refName, _ := strings.Cut(refspec, ":")
 	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
-	mayHaveUnseen := config.Get("core.sparsecheckout") == "true" || workcopy.HasUnseenVersions(os.Getenv("GIT_DIR"))
+	mayHaveUnseen := config.Get("core.sparsecheckout") == "true" || snapshot.HasUnseenVersions(os.Getenv("GIT_DIR"))
 	if source == "" || !isBranch || !mayHaveUnseen || os.Getenv(worktree.SkipVariable) != "" || config.Get(overwriteUnseenKey) == "true" {
 		return nil
 	}
-	workingCopy, err := workcopy.Open(ctx, "")
+	repo, err := gitrepo.Open(ctx, "")
 	if err != nil {
 		return err
 	}
-	defer workingCopy.Close()
-	commit, err := workingCopy.ResolveCommit(ctx, source)
-	if err != nil || workingCopy.Remote != remoteName {
+	defer repo.Close()
+	commit, err := repo.ResolveCommit(ctx, source)
+	if err != nil || repo.Remote != remoteName {
 		return err
 	}
-	paths, err := workingCopy.ListUnseenEdits(ctx, nil, commit)
+	paths, err := snapshot.ListUnseenEdits(ctx, repo, nil, commit)
 	if len(paths) == 0 {
 		return err
 	}
 	rescuePrefix := ""
-	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != workingCopy.Branch {
+	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != repo.Branch {
 		rescuePrefix = "git switch " + explain.QuotePaths(branch) + " && "
 	}
-	return refuseUnseenPaths(workingCopy, paths, rescuePrefix,
+	return refuseUnseenPaths(repo, paths, rescuePrefix,
 		shellescape.QuoteCommand([]string{"git", "-c", overwriteUnseenKey + "=true", "push", remoteName, refspec}))
 }
 
-func refuseUnseenPaths(workingCopy *workcopy.Copy, paths []string, rescuePrefix, overwriteCommand string) error {
+func refuseUnseenPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand string) error {
 	return refuse(CodeLocalEdits,
 		"Your edit lacks the content of "+describePaths(paths)+": "+unseenCause+". Nothing was pushed.",
 		"Save your version, and return to the branch's:  "+rescuePrefix+
-			"git causal rescue "+explain.QuotePaths(mapSlice(paths, workingCopy.GetRelativePath)...),
+			"git causal rescue "+explain.QuotePaths(mapSlice(paths, repo.GetRelativePath)...),
 		"Or, to replace that content on purpose:  "+overwriteCommand)
 }
 
@@ -123,19 +127,19 @@ func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) er
 			editedPaths = append(editedPaths, report.Path)
 		}
 	}
-	files, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
+	files, err := s.repo.LookUpFiles(s.repo.Head, paths)
 	if err != nil {
 		return err
 	}
-	placeholders, err := s.workingCopy.SelectPlaceholders(ctx, files)
+	placeholders, err := snapshot.SelectPlaceholders(ctx, s.repo, files)
 	if err != nil {
 		return err
 	}
 	for _, file := range placeholders {
 		placeholderPaths = append(placeholderPaths, file.Path)
 	}
-	overwrittenPaths, err := s.workingCopy.ListUnseenEdits(ctx, editedPaths, s.workingCopy.Head)
-	isPlaceholder, isOverwritten := workcopy.MatchFiles(placeholderPaths), workcopy.MatchFiles(overwrittenPaths)
+	overwrittenPaths, err := snapshot.ListUnseenEdits(ctx, s.repo, editedPaths, s.repo.Head)
+	isPlaceholder, isOverwritten := pathspec.MatchFiles(placeholderPaths), pathspec.MatchFiles(overwrittenPaths)
 	for index := range reports {
 		switch report := &reports[index]; {
 		case isPlaceholder(report.Path):
@@ -145,7 +149,7 @@ func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) er
 		case isOverwritten(report.Path):
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
 			report.Problem = "Your edit lacks the file's content: " + unseenCause + "."
-			report.NextCommand = "git causal rescue " + explain.QuotePaths(s.workingCopy.GetRelativePath(report.Path))
+			report.NextCommand = "git causal rescue " + explain.QuotePaths(s.repo.GetRelativePath(report.Path))
 		}
 	}
 	return err

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -15,7 +16,7 @@ import (
 type virtualCommit struct {
 	id      oid.ID
 	parents []oid.ID
-	files   []workcopy.File
+	files   []gitrepo.File
 }
 
 // positionQuery asks the server where commits are in the chains of paths.
@@ -30,7 +31,7 @@ type positionQuery struct {
 }
 
 // addVirtualCommit appends a commit that has files on top of parents, which may be none.
-func (q *positionQuery) addVirtualCommit(files []workcopy.File, parents ...oid.ID) {
+func (q *positionQuery) addVirtualCommit(files []gitrepo.File, parents ...oid.ID) {
 	id := oid.ID{byte(len(q.virtualCommits) + 1)}
 	q.virtualCommits = append(q.virtualCommits, virtualCommit{id, parents, files})
 	q.commits = append(q.commits, id)
@@ -43,7 +44,7 @@ func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api
 		return nil, nil
 	}
 	defer s.reporter.StartSpinner("Comparing versions of", len(query.paths))()
-	request, err := s.buildPositionsRequest(ctx, query, s.workingCopy.SharedBase)
+	request, err := s.buildPositionsRequest(ctx, query, s.repo.SharedBase)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func (s *Session) buildPositionsRequest(
 ) (api.PositionsRequest, error) {
 	drafts, err := s.describeDrafts(ctx, query)
 	request := api.PositionsRequest{
-		Scope: query.scope, Branch: s.workingCopy.GetOperationBranch(), OldTip: formatID(oldTip),
+		Scope: query.scope, Branch: s.repo.GetOperationBranch(), OldTip: formatID(oldTip),
 		Revisions: formatIDs(query.commits), Drafts: drafts,
 	}
 	if query.remoteCommit != "" {
@@ -95,24 +96,24 @@ func (s *Session) describeDrafts(ctx context.Context, query positionQuery) ([]ap
 	for _, virtual := range query.virtualCommits {
 		tips = slices.DeleteFunc(append(tips, virtual.parents...), func(tip oid.ID) bool { return tip == virtual.id })
 	}
-	drafts, err := s.workingCopy.ListDrafts(ctx, tips...)
+	drafts, err := snapshot.ListDrafts(ctx, s.repo, tips...)
 	if err != nil {
 		return nil, err
 	}
 	for _, virtual := range query.virtualCommits {
-		changes, err := s.workingCopy.DescribeFiles(ctx, virtual.files)
+		changes, err := snapshot.DescribeFiles(ctx, s.repo, virtual.files)
 		if err != nil {
 			return nil, err
 		}
-		drafts = append(drafts, workcopy.Draft{ID: virtual.id, Parents: virtual.parents, Changes: changes})
+		drafts = append(drafts, snapshot.Draft{ID: virtual.id, Parents: virtual.parents, Changes: changes})
 	}
 	return mapSlice(drafts, encodeDraft), nil
 }
 
-func encodeDraft(draft workcopy.Draft) api.Draft {
+func encodeDraft(draft snapshot.Draft) api.Draft {
 	return api.Draft{
 		ID: draft.ID.String(), Parents: formatIDs(draft.Parents), Message: draft.Message, BaseParent: draft.BaseParent,
-		Changes: mapSlice(draft.Changes, func(change workcopy.DraftChange) api.DraftChange {
+		Changes: mapSlice(draft.Changes, func(change snapshot.DraftChange) api.DraftChange {
 			return api.DraftChange{
 				Path: api.EncodePath(change.Path), Content: formatID(getBlob(change.File)),
 				IsSymlink: change.Mode == object.ModeSymlink, IsOpaque: change.IsOpaque,
@@ -123,7 +124,7 @@ func encodeDraft(draft workcopy.Draft) api.Draft {
 }
 
 // getBlob treats a submodule as absent, as the server does.
-func getBlob(file workcopy.File) oid.ID {
+func getBlob(file gitrepo.File) oid.ID {
 	if !file.Mode.IsBlob() {
 		return oid.Zero
 	}
@@ -131,7 +132,7 @@ func getBlob(file workcopy.File) oid.ID {
 }
 
 // hasSameContent reports whether two files differ at most in spelling and the executable bit.
-func hasSameContent(left, right workcopy.File) bool {
+func hasSameContent(left, right gitrepo.File) bool {
 	return getBlob(left) == getBlob(right) && (left.Mode == object.ModeSymlink) == (right.Mode == object.ModeSymlink)
 }
 
@@ -151,5 +152,5 @@ func (s *Session) containsRevision(ctx context.Context, commit oid.ID, revision 
 	if err != nil || commit.IsZero() {
 		return false, err
 	}
-	return s.workingCopy.IsAncestor(ctx, ancestor, commit)
+	return s.repo.IsAncestor(ctx, ancestor, commit)
 }

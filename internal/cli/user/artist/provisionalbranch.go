@@ -25,7 +25,7 @@ func (s *Session) getBranchAfterFailure(ctx context.Context, name string, failur
 // fetchTipIfListed returns oid.Zero if the fetch fails, as it does for a branch that the replica does not list.
 func (s *Session) fetchTipIfListed(ctx context.Context, name string) (tip oid.ID) {
 	if s.fetchCommits(ctx, []string{name}, nil) == nil {
-		tip, _ = s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(name))
+		tip, _ = s.repo.ResolveCommit(ctx, s.repo.GetTrackingRef(name))
 	}
 	return tip
 }
@@ -33,7 +33,7 @@ func (s *Session) fetchTipIfListed(ctx context.Context, name string) (tip oid.ID
 // findParentScope returns the scope of the current branch's upstream, or "" if its name or history decides.
 // It refuses if the replica has never had an upstream that this clone has fetched, which may be in another scope.
 func (s *Session) findParentScope(ctx context.Context) (string, error) {
-	request := s.newRegistration(s.workingCopy.Branch)
+	request := s.newRegistration(s.repo.Branch)
 	if request.Parent == "" {
 		return "", nil
 	}
@@ -42,7 +42,7 @@ func (s *Session) findParentScope(ctx context.Context) (string, error) {
 		return upstream.Scope, err
 	}
 	// A branch with a remote-tracking ref of its own has been pushed, so its scope is decided.
-	if !s.workingCopy.TrackingTip.IsZero() || !s.fetchTipIfListed(ctx, request.Parent).IsZero() {
+	if !s.repo.TrackingTip.IsZero() || !s.fetchTipIfListed(ctx, request.Parent).IsZero() {
 		return "", nil
 	}
 	if err := s.requireDeletedParent(ctx, request.Parent); err != nil {
@@ -57,16 +57,16 @@ func (s *Session) findParentScope(ctx context.Context) (string, error) {
 
 // requireDeletedParent refuses unless the replica, which lacks the branch parent, once had this clone's tip of it there.
 func (s *Session) requireDeletedParent(ctx context.Context, parent string) error {
-	tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(parent))
+	tip, err := s.repo.ResolveCommit(ctx, s.repo.GetTrackingRef(parent))
 	if err != nil || tip.IsZero() {
 		return err
 	}
 	if former, err := s.selectFormerCommits(ctx, parent, []oid.ID{tip}); err != nil || len(former) > 0 {
 		return err
 	}
-	name := s.workingCopy.Branch
+	name := s.repo.Branch
 	return refuse(api.CodeNoQuorum, "This office's server cannot tell the scope of "+explain.FormatName(name)+
 		", because it has no branch "+explain.FormatName(parent)+". Submit again once it has reconnected.",
 		"If that branch was deleted, name the scope instead:  git push -o scope=NAME "+
-			shellescape.QuoteCommand([]string{"--set-upstream", s.workingCopy.Remote, name}))
+			shellescape.QuoteCommand([]string{"--set-upstream", s.repo.Remote, name}))
 }

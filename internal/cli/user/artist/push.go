@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/timing"
 )
@@ -65,12 +65,12 @@ func (s *Session) uploadToReplica(ctx context.Context, commit oid.ID) error {
 
 // push sends request to the replica that answered last, and returns the revision
 // that the commit became.
-func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (revision oid.ID, err error) {
+func (s *Session) push(ctx context.Context, request gittransfer.PushRequest) (revision oid.ID, err error) {
 	err = s.runWithDiskFailover(ctx, func() (err error) { revision, err = s.pushToReplica(ctx, request); return err })
 	return revision, err
 }
 
-func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
+func (s *Session) pushToReplica(ctx context.Context, request gittransfer.PushRequest) (oid.ID, error) {
 	s.followReplica()
 	if !request.IsCarry && request.Commit != s.uploadedCommit {
 		if err := s.uploadToReplica(ctx, request.Commit); err != nil {
@@ -112,9 +112,9 @@ func (s *Session) pushToReplica(ctx context.Context, request workcopy.PushReques
 }
 
 // pushUntilAdmitted repeats a push that an overloaded replica refuses, after the retry time of each refusal.
-func (s *Session) pushUntilAdmitted(ctx context.Context, request workcopy.PushRequest) (workcopy.PushResult, error) {
+func (s *Session) pushUntilAdmitted(ctx context.Context, request gittransfer.PushRequest) (gittransfer.PushResult, error) {
 	for attempt := 1; ; attempt++ {
-		result, err := s.workingCopy.Push(ctx, request)
+		result, err := gittransfer.Push(ctx, s.repo, request)
 		if err != nil || result.Reason == "" || attempt == maxAttempts {
 			return result, err
 		}
@@ -142,7 +142,7 @@ func (s *Session) refuseReadOnlyUser(ctx context.Context) *api.Refusal {
 
 // parseRefusedPush decodes a reason of the form "code: text". Any other reason
 // is Git's own, which refuses a push that is not a fast-forward.
-func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
+func parseRefusedPush(result gittransfer.PushResult) *api.Refusal {
 	code, text, hasCode := strings.Cut(result.Reason, ": ")
 	if !hasCode {
 		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", retryCure+SubmitOptions{}.formatCommand())
@@ -154,7 +154,7 @@ func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
 
 // pushToBranch submits request.Commit to branch, or creates the branch. After
 // an accepted push the remote-tracking ref contains the resulting revision.
-func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (oid.ID, error) {
+func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request gittransfer.PushRequest) (oid.ID, error) {
 	request.Ref = api.SubmitRefPrefix + branch.Name
 	if branch.Tip == "" {
 		request.Ref = api.BranchRefPrefix + branch.Name
@@ -170,13 +170,13 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
-		if isEnabled, _ := s.workingCopy.IsSigningEnabled(ctx); isEnabled { // The push has landed, so an error only omits the notice.
+		if isEnabled, _ := s.repo.IsSigningEnabled(ctx); isEnabled { // The push has landed, so an error only omits the notice.
 			s.notifyInfo(fmt.Sprintf("Your commits keep their signatures. The server's merge %.12s is not signed.", revision))
 		}
 		_, err := s.fetchTip(ctx, branch.Name, revision.String())
 		return revision, s.reportFailedUpdate(ctx, revision.String(), err)
 	}
-	return revision, s.reportFailedUpdate(ctx, revision.String(), s.workingCopy.RecordPush(ctx, branch.Name, revision))
+	return revision, s.reportFailedUpdate(ctx, revision.String(), gittransfer.RecordPush(ctx, s.repo, branch.Name, revision))
 }
 
 // reportFailedUpdate handles err, a failure that followed the accepted push of revision. A local failure is only a

@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
 // recordUpdates adds updates, the accepted refs of report, to the push record in store.
 // The push has landed, so a failure is only reported.
-func recordUpdates(store *lockview.Store, reporter Reporter, report remote.PushReport, updates ...lockview.RefUpdate) {
+func recordUpdates(store *localstate.Store, reporter Reporter, report remote.PushReport, updates ...localstate.RefUpdate) {
 	ledger, ledgerError := store.ReadLedger()
 	acknowledgement, submitOldTip := api.ParseAcknowledgement(report.Messages)
-	err := store.UpdatePushRecord(func(record *lockview.PushRecord) {
+	err := store.UpdatePushRecord(func(record *localstate.PushRecord) {
 		for _, update := range updates {
 			if branch, isSubmit := strings.CutPrefix(update.Ref, api.SubmitRefPrefix); isSubmit {
 				update = resolveSubmit(branch, update.NewTip, submitOldTip, report)
@@ -36,8 +37,8 @@ func recordUpdates(store *lockview.Store, reporter Reporter, report remote.PushR
 }
 
 // resolveSubmit returns the update of branch that the accepted submit of commit has made. oldTip is empty if the submit was a repetition.
-func resolveSubmit(branch string, commit oid.ID, oldTip string, report remote.PushReport) lockview.RefUpdate {
-	update := lockview.RefUpdate{Ref: api.BranchRefPrefix + branch, NewTip: cmp.Or(report.FindSubmittedRevision(), commit)}
+func resolveSubmit(branch string, commit oid.ID, oldTip string, report remote.PushReport) localstate.RefUpdate {
+	update := localstate.RefUpdate{Ref: api.BranchRefPrefix + branch, NewTip: cmp.Or(report.FindSubmittedRevision(), commit)}
 	if update.NewTip != commit {
 		update.Submitted = commit
 	}
@@ -55,12 +56,12 @@ func reportRecordFailure(reporter Reporter, err error) {
 }
 
 // recordAcceptedPush records request, which the server has accepted.
-func (s *Session) recordAcceptedPush(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult) {
+func (s *Session) recordAcceptedPush(ctx context.Context, request gittransfer.PushRequest, result gittransfer.PushResult) {
 	report := remote.PushReport{Options: request.Options, Messages: result.Messages}
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
 		accepted := remote.AcceptedRef{Source: request.Commit.String(), Ref: request.Ref, OldTip: request.ReplacedTip}
-		update, err := resolveAcceptedRef(context.WithoutCancel(ctx), s.workingCopy, accepted)
+		update, err := resolveAcceptedRef(context.WithoutCancel(ctx), s.repo, accepted)
 		if reportRecordFailure(s.reporter, err); err == nil {
 			recordUpdates(s.store, s.reporter, report, update)
 		}
@@ -73,40 +74,40 @@ func recordStockPush(ctx context.Context, remoteName string, report remote.PushR
 		return
 	}
 	ctx = context.WithoutCancel(ctx) // The push has been accepted, so an interrupt must not skip its record.
-	workingCopy, err := workcopy.Open(ctx, "")
+	repo, err := gitrepo.Open(ctx, "")
 	if err != nil {
 		return // A bare repository cannot resend.
 	}
-	defer workingCopy.Close()
-	if workingCopy.Remote != remoteName {
+	defer repo.Close()
+	if repo.Remote != remoteName {
 		return
 	}
-	recordStockSubmits(ctx, workingCopy, report)
+	recordStockSubmits(ctx, repo, report)
 	if report.IsProvisional() {
 		return
 	}
-	var updates []lockview.RefUpdate
+	var updates []localstate.RefUpdate
 	for _, accepted := range report.Accepted {
-		update, err := resolveAcceptedRef(ctx, workingCopy, accepted)
+		update, err := resolveAcceptedRef(ctx, repo, accepted)
 		if reportRecordFailure(reporter, err); err == nil && !cmp.Or(update.NewTip, update.RemovedTip).IsZero() {
 			updates = append(updates, update)
-			reportRecordFailure(reporter, trackUpdate(ctx, workingCopy, update))
+			reportRecordFailure(reporter, trackUpdate(ctx, repo, update))
 		}
 	}
-	recordUpdates(lockview.NewStore(workingCopy.CommonDirectory), reporter, report, updates...)
+	recordUpdates(localstate.NewStore(repo.CommonDirectory), reporter, report, updates...)
 }
 
 // trackUpdate writes the remote-tracking ref that Git omits for a branch outside the remote's fetch refspecs.
-func trackUpdate(ctx context.Context, workingCopy *workcopy.Copy, update lockview.RefUpdate) error {
+func trackUpdate(ctx context.Context, repo *gitrepo.Repository, update localstate.RefUpdate) error {
 	branch, isBranch := strings.CutPrefix(update.Ref, api.BranchRefPrefix)
-	if !isBranch || remote.IsTrackingAll(workingCopy.Config, workingCopy.Remote) {
+	if !isBranch || remote.IsTrackingAll(repo.Config, repo.Remote) {
 		return nil
 	}
-	return workingCopy.WriteTrackingRef(ctx, branch, update.NewTip)
+	return gittransfer.WriteTrackingRef(ctx, repo, branch, update.NewTip)
 }
 
-func resolveAcceptedRef(ctx context.Context, workingCopy *workcopy.Copy, accepted remote.AcceptedRef) (lockview.RefUpdate, error) {
-	update := lockview.RefUpdate{Ref: accepted.Ref, OldTip: accepted.OldTip, HasOldTip: true, RemovedTip: accepted.OldTip}
+func resolveAcceptedRef(ctx context.Context, repo *gitrepo.Repository, accepted remote.AcceptedRef) (localstate.RefUpdate, error) {
+	update := localstate.RefUpdate{Ref: accepted.Ref, OldTip: accepted.OldTip, HasOldTip: true, RemovedTip: accepted.OldTip}
 	if accepted.Source == "" {
 		return update, nil
 	}
@@ -115,7 +116,7 @@ func resolveAcceptedRef(ctx context.Context, workingCopy *workcopy.Copy, accepte
 	if err != nil || accepted.OldTip.IsZero() || !update.IsBranch() {
 		return update, err
 	}
-	isFastForward, err := workingCopy.IsAncestor(ctx, accepted.OldTip, update.NewTip)
+	isFastForward, err := repo.IsAncestor(ctx, accepted.OldTip, update.NewTip)
 	if isFastForward {
 		update.RemovedTip = oid.Zero
 	}
@@ -127,7 +128,7 @@ func (s *Session) recordRetract(voided []api.VoidedEdits, options RetractOptions
 	if options.IsDryRun || len(voided) == 0 {
 		return
 	}
-	reportRecordFailure(s.reporter, s.store.UpdatePushRecord(func(record *lockview.PushRecord) {
-		record.Retracts = append(record.Retracts, lockview.Retract{Voided: slices.Clone(voided), Reason: options.Reason, Time: time.Now()})
+	reportRecordFailure(s.reporter, s.store.UpdatePushRecord(func(record *localstate.PushRecord) {
+		record.Retracts = append(record.Retracts, localstate.Retract{Voided: slices.Clone(voided), Reason: options.Reason, Time: time.Now()})
 	}))
 }

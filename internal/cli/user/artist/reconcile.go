@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 )
 
 // errStale reports a reply from a replica that is cut off from the others.
@@ -53,7 +53,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	s.reportUnknownLocks(locks, ledger)
 	// ended has the releases that were sent, and those that a deleted working copy will never send.
 	lost, ended := ledger.Held, ledger.Releasing
-	maps.DeleteFunc(ended, func(_ string, queued lockview.QueuedRelease) bool { return !s.isUsersLock(&queued.Lock) })
+	maps.DeleteFunc(ended, func(_ string, queued localstate.QueuedRelease) bool { return !s.isUsersLock(&queued.Lock) })
 	for _, lock := range locks {
 		delete(lost, lock.ID)
 		delete(ended, lock.ID)
@@ -65,7 +65,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	s.reportLocksLostInRestore(lost)
 	s.reportReplacements(list.Replacements, ledger.ReportedReplacements)
 	// Only the differences are applied, which keeps the locks granted meanwhile.
-	err = s.store.UpdateLedger(func(current *lockview.Ledger) {
+	err = s.store.UpdateLedger(func(current *localstate.Ledger) {
 		for lockID := range lost {
 			delete(current.Held, lockID)
 		}
@@ -80,7 +80,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 }
 
 // addLocks records live locks, and forgets the earlier locks of their files.
-func addLocks(ledger *lockview.Ledger, locks []api.Lock) {
+func addLocks(ledger *localstate.Ledger, locks []api.Lock) {
 	type file struct{ scope, path string }
 	liveIDs := make(map[file]string, len(locks))
 	for _, lock := range locks {
@@ -102,7 +102,7 @@ func (s *Session) recordOffline(err error) error {
 	if !client.IsRetryable(err) || errors.Is(err, context.Canceled) {
 		return err
 	}
-	return cmp.Or(s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.WasOffline = true }), err)
+	return cmp.Or(s.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.WasOffline = true }), err)
 }
 
 func (s *Session) reportLostLocks(ctx context.Context, lost map[string]api.Lock) (forcedCount int, err error) {

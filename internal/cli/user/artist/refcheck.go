@@ -8,8 +8,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -22,12 +23,12 @@ const maxReflogLength = 2000
 // local branch has, is under a kept ref. Every other missing tip is under an archived one. No checked remote-tracking
 // ref or reflog has a missing commit, so Git and git-causal treat such commits as unpushed and drop none.
 type refCheck struct {
-	workingCopy *workcopy.Copy
-	server      *client.Client
-	store       *lockview.Store
-	record      lockview.PushRecord
+	repo   *gitrepo.Repository
+	server *client.Client
+	store  *localstate.Store
+	record localstate.PushRecord
 	// kept are the kept refs before the check. Unless isRestored, only their branches are checked.
-	kept       []workcopy.KeptRef
+	kept       []history.KeptRef
 	isRestored bool
 
 	trackingTips map[string]oid.ID
@@ -35,13 +36,13 @@ type refCheck struct {
 	// isUsed has the branches that the clone has pushed to, that have a kept ref, or that a local branch follows.
 	isUsed map[string]bool
 	// reflogs are those of the used branches, newest entry first.
-	reflogs map[string][]workcopy.TrackingUpdate
+	reflogs map[string][]history.TrackingUpdate
 	// lostPushes are the lost fast-forwards, by the branch and the newest commit that the clone has of each.
-	lostPushes map[branchCommit]lockview.RefUpdate
+	lostPushes map[branchCommit]localstate.RefUpdate
 	// isMissingTip has the checked tips that their branch has lost. Another branch may have the commit.
 	isMissingTip map[branchCommit]bool
 	// missingCommits has those tips, and their ancestors, that a majority does not have. See getCommitKey.
-	missingCommits map[branchCommit]workcopy.CommitSummary
+	missingCommits map[branchCommit]history.CommitSummary
 	isRewound      bool
 }
 
@@ -83,10 +84,10 @@ func (c *refCheck) run(ctx context.Context) ([]missingWork, error) {
 
 // readRefs fills c.trackingTips, c.followers, c.isUsed and c.reflogs.
 func (c *refCheck) readRefs(ctx context.Context) (err error) {
-	if c.trackingTips, err = c.workingCopy.ListTrackingTips(ctx); err != nil {
+	if c.trackingTips, err = c.repo.ListTrackingTips(ctx); err != nil {
 		return err
 	}
-	if c.followers, err = c.workingCopy.ListFollowers(ctx); err != nil {
+	if c.followers, err = history.ListFollowers(ctx, c.repo); err != nil {
 		return err
 	}
 	c.isUsed = map[string]bool{}
@@ -99,18 +100,18 @@ func (c *refCheck) readRefs(ctx context.Context) (err error) {
 	for _, update := range c.record.Updates {
 		c.isUsed[update.GetBranch()] = true
 	}
-	if c.reflogs, err = c.workingCopy.ListTrackingUpdates(ctx, c.listCheckedBranches()); err != nil {
+	if c.reflogs, err = history.ListTrackingUpdates(ctx, c.repo, c.listCheckedBranches()); err != nil {
 		return err
 	}
 	for branch, reflog := range c.reflogs {
 		recent := slices.Clip(reflog[:min(len(reflog), maxReflogLength)])
-		c.isUsed[branch] = c.isUsed[branch] || slices.ContainsFunc(recent, func(entry workcopy.TrackingUpdate) bool { return entry.IsPush })
+		c.isUsed[branch] = c.isUsed[branch] || slices.ContainsFunc(recent, func(entry history.TrackingUpdate) bool { return entry.IsPush })
 		if !c.isUsed[branch] {
 			delete(c.reflogs, branch)
 			continue
 		}
-		if tip := c.workingCopy.FindInitialTip(ctx, branch, len(recent)); !tip.IsZero() {
-			recent = append(recent, workcopy.TrackingUpdate{Tip: tip})
+		if tip := history.FindInitialTip(ctx, c.repo, branch, len(recent)); !tip.IsZero() {
+			recent = append(recent, history.TrackingUpdate{Tip: tip})
 		}
 		c.reflogs[branch] = recent
 	}
@@ -120,30 +121,30 @@ func (c *refCheck) readRefs(ctx context.Context) (err error) {
 // listCheckedBranches returns the sorted names of the checked remote-tracking refs.
 func (c *refCheck) listCheckedBranches() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.trackingTips)), func(branch string) bool {
-		return !c.isRestored && !slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool { return ref.Branch == branch })
+		return !c.isRestored && !slices.ContainsFunc(c.kept, func(ref history.KeptRef) bool { return ref.Branch == branch })
 	})
 }
 
 // listCheckedTips fills c.lostPushes. It returns their tips, the kept refs, and the tips of the checked remote-tracking
 // refs. It adds the earlier tips of the used ones, since a fetch may already have replaced them.
-func (c *refCheck) listCheckedTips(ctx context.Context) ([]workcopy.KeptRef, error) {
-	tips, kinds := slices.Clone(c.kept), map[string]workcopy.KeptKind{}
+func (c *refCheck) listCheckedTips(ctx context.Context) ([]history.KeptRef, error) {
+	tips, kinds := slices.Clone(c.kept), map[string]history.KeptKind{}
 	for _, ref := range c.kept {
 		kinds[ref.Branch] = ref.Kind
 	}
 	addTip := func(branch string, commit oid.ID) {
 		kind := kinds[branch]
 		if kind == "" || c.isRestored {
-			kind = workcopy.KeptLost
+			kind = history.KeptLost
 		}
-		tips = append(tips, workcopy.KeptRef{Kind: kind, Branch: branch, Commit: commit})
+		tips = append(tips, history.KeptRef{Kind: kind, Branch: branch, Commit: commit})
 	}
-	c.lostPushes = map[branchCommit]lockview.RefUpdate{}
+	c.lostPushes = map[branchCommit]localstate.RefUpdate{}
 	for _, update := range slices.Backward(c.record.Updates) {
 		if !update.IsLost || !update.IsFastForward() {
 			continue
 		}
-		absent, err := c.workingCopy.ListMissingCommits(ctx, update.NewTip, update.Submitted)
+		absent, err := c.repo.ListMissingCommits(ctx, update.NewTip, update.Submitted)
 		if err != nil {
 			return nil, err
 		}
@@ -166,8 +167,8 @@ func (c *refCheck) listCheckedTips(ctx context.Context) ([]workcopy.KeptRef, err
 
 // selectMissingTips fills c.isMissingTip, and returns those of tips. A lost push must be
 // on its own branch. For a tip that the clone only fetched, the commit on any branch is enough.
-func (c *refCheck) selectMissingTips(ctx context.Context, tips []workcopy.KeptRef) ([]workcopy.KeptRef, error) {
-	buildQuery := func(ref workcopy.KeptRef) api.BranchRevision {
+func (c *refCheck) selectMissingTips(ctx context.Context, tips []history.KeptRef) ([]history.KeptRef, error) {
+	buildQuery := func(ref history.KeptRef) api.BranchRevision {
 		if update, isLost := c.lostPushes[branchCommit{ref.Branch, ref.Commit}]; isLost {
 			return buildTipQuery(ref.Branch, ref.Commit, update.AfterSequence)
 		}
@@ -175,7 +176,7 @@ func (c *refCheck) selectMissingTips(ctx context.Context, tips []workcopy.KeptRe
 	}
 	isMissing, err := findMissingRevisions(ctx, c.server, mapSlice(tips, buildQuery))
 	c.isMissingTip = map[branchCommit]bool{}
-	var selected []workcopy.KeptRef
+	var selected []history.KeptRef
 	for _, ref := range tips {
 		if key := (branchCommit{ref.Branch, ref.Commit}); isMissing[buildQuery(ref)] && !c.isMissingTip[key] {
 			selected, c.isMissingTip[key] = append(selected, ref), true
@@ -185,20 +186,20 @@ func (c *refCheck) selectMissingTips(ctx context.Context, tips []workcopy.KeptRe
 }
 
 // writeKeptRefs replaces c.kept by the newest of candidates that need the user, and returns those. It archives the others.
-func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.KeptRef) (missing []missingWork, _ error) {
+func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []history.KeptRef) (missing []missingWork, _ error) {
 	commitsByRef := map[string]oid.ID{}
 	for _, old := range c.kept {
 		commitsByRef[old.GetName()] = oid.Zero
 	}
-	ownEmail, err := c.workingCopy.GetCommitterEmail(ctx)
+	ownEmail, err := history.GetCommitterEmail(ctx, c.repo)
 	if err != nil {
 		return nil, err
 	}
-	graph := newCommitGraph(ctx, c.workingCopy)
-	var current []workcopy.KeptRef
+	graph := newCommitGraph(ctx, c.repo)
+	var current []history.KeptRef
 	for _, candidate := range candidates {
 		if c.isRemovedByClone(candidate, graph) {
-			candidate.Kind = workcopy.KeptArchived
+			candidate.Kind = history.KeptArchived
 			commitsByRef[candidate.GetName()] = candidate.Commit
 		} else {
 			current = append(current, candidate)
@@ -217,16 +218,16 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []workcopy.Kept
 			work.isOwn = c.findOwnCommits(work, ownEmail)
 			missing = append(missing, work)
 		} else {
-			work.Kind = workcopy.KeptArchived
+			work.Kind = history.KeptArchived
 		}
 		commitsByRef[work.GetName()] = work.Commit
 	}
-	return missing, workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef)
+	return missing, gitrepo.WriteRefs(ctx, c.repo.Git, commitsByRef)
 }
 
 // isRemovedByClone reports whether a recorded forced update or deletion has taken ref.Commit off its branch, and no lost push has put it back.
-func (c *refCheck) isRemovedByClone(ref workcopy.KeptRef, graph *commitGraph) bool {
-	return !c.lostPushes[branchCommit{ref.Branch, ref.Commit}].IsLost && slices.ContainsFunc(c.record.Updates, func(update lockview.RefUpdate) bool {
+func (c *refCheck) isRemovedByClone(ref history.KeptRef, graph *commitGraph) bool {
+	return !c.lostPushes[branchCommit{ref.Branch, ref.Commit}].IsLost && slices.ContainsFunc(c.record.Updates, func(update localstate.RefUpdate) bool {
 		return update.Ref == api.BranchRefPrefix+ref.Branch &&
 			graph.FindMergeBase(ref.Commit, update.RemovedTip) == ref.Commit && graph.FindMergeBase(ref.Commit, update.NewTip) != ref.Commit
 	})
@@ -234,7 +235,7 @@ func (c *refCheck) isRemovedByClone(ref workcopy.KeptRef, graph *commitGraph) bo
 
 // listNewestTips returns the candidates that no other candidate of their branch contains.
 // Of those whose commits another branch has, it returns the first of each branch.
-func (c *refCheck) listNewestTips(candidates []workcopy.KeptRef) []missingWork {
+func (c *refCheck) listNewestTips(candidates []history.KeptRef) []missingWork {
 	isContained, hasStoredTip := map[branchCommit]bool{}, map[string]bool{}
 	var tips []missingWork
 	for _, candidate := range candidates {
@@ -268,15 +269,15 @@ func (c *refCheck) findLostTip(work missingWork) oid.ID {
 
 // isWorkNeeded reports whether work has a lost push of the clone, the commit of a kept ref, or a missing commit that a follower of its branch has.
 func (c *refCheck) isWorkNeeded(ctx context.Context, work missingWork) (bool, error) {
-	if !work.lostTip.IsZero() || slices.ContainsFunc(c.kept, func(ref workcopy.KeptRef) bool {
-		return ref.Branch == work.Branch && slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool { return commit.ID == ref.Commit })
+	if !work.lostTip.IsZero() || slices.ContainsFunc(c.kept, func(ref history.KeptRef) bool {
+		return ref.Branch == work.Branch && slices.ContainsFunc(work.commits, func(commit history.CommitSummary) bool { return commit.ID == ref.Commit })
 	}) {
 		return true, nil
 	}
 	for _, follower := range c.followers[work.Branch] {
-		tip, err := c.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		tip, err := c.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
 		if err == nil {
-			tip, err = c.workingCopy.FindMergeBase(ctx, tip, work.Commit)
+			tip, err = c.repo.FindMergeBase(ctx, tip, work.Commit)
 		}
 		if err != nil || c.isMissing(work.Branch, tip) {
 			return err == nil, err
@@ -307,14 +308,14 @@ func (c *refCheck) findOwnCommits(work missingWork, ownEmail string) map[oid.ID]
 }
 
 // rewindTrackingRefs moves each remote-tracking ref that has or had one of missingTips to an ancestor that a majority has.
-func (c *refCheck) rewindTrackingRefs(ctx context.Context, missingTips []workcopy.KeptRef) error {
+func (c *refCheck) rewindTrackingRefs(ctx context.Context, missingTips []history.KeptRef) error {
 	commitsByRef := map[string]oid.ID{}
 	var branches []string
 	for _, ref := range missingTips {
-		trackingRef, oldTip := c.workingCopy.GetTrackingRef(ref.Branch), c.trackingTips[ref.Branch]
+		trackingRef, oldTip := c.repo.GetTrackingRef(ref.Branch), c.trackingTips[ref.Branch]
 		_, isRewound := commitsByRef[trackingRef]
 		isTracked := ref.Commit == oldTip ||
-			slices.ContainsFunc(c.reflogs[ref.Branch], func(entry workcopy.TrackingUpdate) bool { return entry.Tip == ref.Commit })
+			slices.ContainsFunc(c.reflogs[ref.Branch], func(entry history.TrackingUpdate) bool { return entry.Tip == ref.Commit })
 		if isRewound || !isTracked {
 			continue
 		}
@@ -329,10 +330,10 @@ func (c *refCheck) rewindTrackingRefs(ctx context.Context, missingTips []workcop
 		// The ref of a branch that the server lacks altogether stays at a commit that another branch has.
 		commitsByRef[trackingRef], c.isRewound = tip, c.isRewound || ref.Commit != tip
 	}
-	if err := workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef); err != nil {
+	if err := gitrepo.WriteRefs(ctx, c.repo.Git, commitsByRef); err != nil {
 		return err
 	}
-	return c.workingCopy.ClearTrackingReflogs(ctx, branches)
+	return history.ClearTrackingReflogs(ctx, c.repo, branches)
 }
 
 // findStoredAncestor returns the nearest first-parent ancestor of a remote-tracking ref
@@ -345,7 +346,7 @@ func (c *refCheck) findStoredAncestor(ctx context.Context, branch string) (oid.I
 	if tip.IsZero() || !c.isUsed[branch] {
 		return tip, nil
 	}
-	ancestors, err := c.workingCopy.ListFirstParents(ctx, tip, walkBatchSize)
+	ancestors, err := history.ListFirstParents(ctx, c.repo, tip, walkBatchSize)
 	if err != nil {
 		return oid.Zero, err
 	}

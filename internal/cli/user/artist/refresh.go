@@ -14,7 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/remote"
 )
 
@@ -30,9 +30,9 @@ const (
 // rememberScope stores the current branch's scope for use offline. branch is the result of findBranch.
 // A pushed branch that the server no longer has keeps its scope, in which resend creates it again.
 func (s *Session) rememberScope(branch api.Branch) error {
-	name := s.workingCopy.Branch
-	isAbsent := branch.Name != name && s.workingCopy.GetUpstream(name) == name
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	name := s.repo.Branch
+	isAbsent := branch.Name != name && s.repo.GetUpstream(name) == name
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		if !isAbsent || ledger.Scopes[name] == "" {
 			ledger.Scopes[name] = branch.Scope
 		}
@@ -41,21 +41,21 @@ func (s *Session) rememberScope(branch api.Branch) error {
 
 // guessScope returns the scope of the current branch without asking the server: the remembered one of the branch or of
 // its upstream, or else that of the remembered branches that contain the base revision. It asks if those have several.
-func (s *Session) guessScope(ctx context.Context, ledger lockview.Ledger) (string, error) {
-	name := s.workingCopy.GetOperationBranch()
-	if scope := cmp.Or(ledger.Scopes[name], ledger.Scopes[s.workingCopy.GetUpstream(name)]); scope != "" && name != "" {
+func (s *Session) guessScope(ctx context.Context, ledger localstate.Ledger) (string, error) {
+	name := s.repo.GetOperationBranch()
+	if scope := cmp.Or(ledger.Scopes[name], ledger.Scopes[s.repo.GetUpstream(name)]); scope != "" && name != "" {
 		return scope, nil
 	}
 	var choices []api.Scope
 	for _, branch := range slices.Sorted(maps.Keys(ledger.Scopes)) {
 		scope := ledger.Scopes[branch]
-		if s.workingCopy.SharedBase.IsZero() || slices.ContainsFunc(choices, func(choice api.Scope) bool { return choice.Name == scope }) {
+		if s.repo.SharedBase.IsZero() || slices.ContainsFunc(choices, func(choice api.Scope) bool { return choice.Name == scope }) {
 			continue
 		}
-		tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch))
+		tip, err := s.repo.ResolveCommit(ctx, s.repo.GetTrackingRef(branch))
 		hasBase := false
 		if err == nil && !tip.IsZero() {
-			hasBase, err = s.workingCopy.IsAncestor(ctx, s.workingCopy.SharedBase, tip)
+			hasBase, err = s.repo.IsAncestor(ctx, s.repo.SharedBase, tip)
 		}
 		if err != nil {
 			return "", err
@@ -72,7 +72,7 @@ func (s *Session) guessScope(ctx context.Context, ledger lockview.Ledger) (strin
 	}
 	lines := []string{"You are offline, and this clone cannot tell the scope of this working copy."}
 	for _, choice := range choices {
-		command := []string{"git", "branch", "--set-upstream-to=" + s.workingCopy.Remote + "/" + choice.Trunk}
+		command := []string{"git", "branch", "--set-upstream-to=" + s.repo.Remote + "/" + choice.Trunk}
 		if name == "" {
 			command = []string{"git", "switch", choice.Trunk}
 		}
@@ -97,7 +97,7 @@ func (s *Session) refreshPage(ctx context.Context, scope string, maxSize int64) 
 		currentAt = time.Time{}
 	}
 	err = s.store.ApplyChanges(scope, checkpoint.Cursor, changes, currentAt)
-	if errors.Is(err, lockview.ErrCursorMoved) || (err == nil && changes.HasMore) {
+	if errors.Is(err, localstate.ErrCursorMoved) || (err == nil && changes.HasMore) {
 		return true, nil
 	}
 	return false, requireCurrent(isStale, err)
@@ -130,7 +130,7 @@ func (s *Session) refreshViewQuickly(ctx context.Context, scope string) error {
 		return err
 	}
 	command := exec.Command(program, RefreshSubcommand, "--", scope)
-	command.Dir = s.workingCopy.Root
+	command.Dir = s.repo.Root
 	command.Env = append(command.Environ(), remote.UserVariable+"="+s.credentials.User, remote.TokenVariable+"="+s.credentials.Token)
 	if err := command.Start(); err != nil {
 		return err

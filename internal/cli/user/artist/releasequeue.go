@@ -6,8 +6,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 )
 
 // A release is queued in the ledger before it is sent, so that the next command
@@ -29,11 +30,11 @@ func (s *Session) queueReleases(ctx context.Context, locks []api.Lock, edits loc
 	if err != nil {
 		return err
 	}
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		for _, lock := range locks {
 			_, isEdited := edits[lock.ID]
 			earlier, wasQueued := ledger.Releasing[lock.ID]
-			ledger.Releasing[lock.ID] = lockview.QueuedRelease{
+			ledger.Releasing[lock.ID] = localstate.QueuedRelease{
 				Lock: lock, QueuedBy: s.remote.WorkingCopy.ID, IgnoresEdits: isEdited, IsUnsent: isUnsent && (!wasQueued || earlier.IsUnsent),
 				IgnoredContent: contents[lock.ID],
 			}
@@ -45,7 +46,7 @@ func (s *Session) queueReleases(ctx context.Context, locks []api.Lock, edits loc
 // hashEditedFiles returns, by lock id, the blob ids of the working files of each of locks that is in edits.
 func (s *Session) hashEditedFiles(ctx context.Context, locks []api.Lock, edits lockedEdits) (map[string]string, error) {
 	edited := expandLocks(slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool { _, isEdited := edits[lock.ID]; return !isEdited }))
-	files, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(edited, getLockPath), false)
+	files, err := snapshot.ReadWorkingFiles(ctx, s.repo, mapSlice(edited, getLockPath), false)
 	contents := map[string]string{}
 	for index, file := range files {
 		if lockID := edited[index].ID; contents[lockID] == "" || !file.IsAbsent() {
@@ -56,7 +57,7 @@ func (s *Session) hashEditedFiles(ctx context.Context, locks []api.Lock, edits l
 }
 
 // findEditsSinceUnlock is findLockedEdits without the edits in spite of which the user has queued the releases of locks.
-func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger lockview.Ledger, locks []api.Lock) (lockedEdits, error) {
+func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger localstate.Ledger, locks []api.Lock) (lockedEdits, error) {
 	edits, err := s.findLockedEdits(ctx, locks)
 	if err != nil || len(edits) == 0 {
 		return edits, err
@@ -66,7 +67,7 @@ func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger lockview.Ledg
 		return nil, err
 	}
 	// A switch or a stash changes the content too, but leaves no edit on the current branch.
-	current, err := s.findUnpushedEdits(ctx, s.workingCopy.Branch)
+	current, err := s.findUnpushedEdits(ctx, s.repo.Branch)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +82,7 @@ func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger lockview.Ledg
 	return edits, nil
 }
 
-func listQueuedLocks(ledger lockview.Ledger) []api.Lock {
+func listQueuedLocks(ledger localstate.Ledger) []api.Lock {
 	var locks []api.Lock
 	for _, queued := range ledger.Releasing {
 		locks = append(locks, queued.Lock)
@@ -90,7 +91,7 @@ func listQueuedLocks(ledger lockview.Ledger) []api.Lock {
 }
 
 // listOwnReleases returns the locks whose release this working copy has queued.
-func (s *Session) listOwnReleases(ledger lockview.Ledger) []api.Lock {
+func (s *Session) listOwnReleases(ledger localstate.Ledger) []api.Lock {
 	return slices.DeleteFunc(listQueuedLocks(ledger), func(lock api.Lock) bool {
 		// The ledger is shared with other worktrees, and with other users who sign in to the clone.
 		queuedBy := api.WorkingCopy{ID: ledger.Releasing[lock.ID].QueuedBy}
@@ -100,8 +101,8 @@ func (s *Session) listOwnReleases(ledger lockview.Ledger) []api.Lock {
 
 // keepRequestedLocks cancels the unsent releases of paths. One that may be in flight must be repeated
 // instead: it could arrive after the new grant, which would have the same id.
-func (s *Session) keepRequestedLocks(ctx context.Context, ledger lockview.Ledger, paths []string) error {
-	isRequested := workcopy.MatchFiles(paths)
+func (s *Session) keepRequestedLocks(ctx context.Context, ledger localstate.Ledger, paths []string) error {
+	isRequested := pathspec.MatchFiles(paths)
 	locks := slices.DeleteFunc(s.listOwnReleases(ledger), func(lock api.Lock) bool {
 		return !ledger.Releasing[lock.ID].IsUnsent || !slices.ContainsFunc(listLockedPaths(lock), isRequested)
 	})
@@ -117,7 +118,7 @@ func (s *Session) keepRequestedLocks(ctx context.Context, ledger lockview.Ledger
 
 // markReleasesSent precedes the request for locks, and returns those that no other command has canceled
 // meanwhile. While the clone is offline it fails, and leaves them unsent.
-func (s *Session) markReleasesSent(ctx context.Context, ledger lockview.Ledger, locks []api.Lock) ([]api.Lock, error) {
+func (s *Session) markReleasesSent(ctx context.Context, ledger localstate.Ledger, locks []api.Lock) ([]api.Lock, error) {
 	if !slices.ContainsFunc(locks, func(lock api.Lock) bool { return ledger.Releasing[lock.ID].IsUnsent }) {
 		return locks, nil
 	}
@@ -126,7 +127,7 @@ func (s *Session) markReleasesSent(ctx context.Context, ledger lockview.Ledger, 
 		return nil, err
 	}
 	var remaining []api.Lock
-	err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	err = s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		for _, lock := range locks {
 			if queued, isQueued := ledger.Releasing[lock.ID]; isQueued {
 				queued.IsUnsent = false
@@ -139,7 +140,7 @@ func (s *Session) markReleasesSent(ctx context.Context, ledger lockview.Ledger, 
 
 // sendQueuedReleases sends what this working copy has queued, except for the
 // files that were edited since. Their locks are kept.
-func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
+func (s *Session) sendQueuedReleases(ctx context.Context, ledger localstate.Ledger) error {
 	locks := s.listOwnReleases(ledger)
 	edits, err := s.findEditsSinceUnlock(ctx, ledger, locks)
 	if err != nil {
@@ -179,7 +180,7 @@ func (s *Session) cancelReleases(locks []api.Lock, reason string) error {
 		message := "The queued release of " + name + " was canceled, because " + reason + "."
 		s.reporter.Notify(Notice{Kind: NoticeInfo, Path: lock.Path, Message: message})
 	}
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		for _, lock := range locks {
 			delete(ledger.Releasing, lock.ID)
 			ledger.Held[lock.ID] = lock
@@ -222,7 +223,7 @@ func (s *Session) sendReleaseBatch(ctx context.Context, locks []api.Lock) ([]api
 			s.notifyForced(locksByID[gone.ID], gone)
 		}
 	}
-	return reply.Released, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	return reply.Released, s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		ledger.SeenVersion = reply.Version
 		for _, lockID := range request.LockIDs {
 			delete(ledger.Releasing, lockID)

@@ -6,17 +6,18 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
 )
 
 // addRelocationConflicts makes a conflict in plan of each file that Git would move into a renamed directory, and returns them.
 // The file keeps its path, because only a commit of its own, with the lock, can move an asset.
-func (s *Session) addRelocationConflicts(ctx context.Context, merge workcopy.Merge, plan *mergePlan) (kept []workcopy.Relocation, _ error) {
-	relocations, err := s.workingCopy.ListRelocations(ctx, merge.Ours, merge.Theirs)
-	isConflict := workcopy.MatchFiles(plan.textConflicts)
+func (s *Session) addRelocationConflicts(ctx context.Context, merge rewrite.Merge, plan *mergePlan) (kept []rewrite.Relocation, _ error) {
+	relocations, err := rewrite.ListRelocations(ctx, s.repo, merge.Ours, merge.Theirs)
+	isConflict := pathspec.MatchFiles(plan.textConflicts)
 	for _, relocation := range relocations {
-		file, err := s.workingCopy.LookUpInTree(plan.Tree, relocation.Path)
+		file, err := s.repo.LookUpInTree(plan.Tree, relocation.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +30,7 @@ func (s *Session) addRelocationConflicts(ctx context.Context, merge workcopy.Mer
 
 // checkRelocations refuses to combine local with the pushed commit tip if Git reports a conflict about a renamed directory.
 func (s *Session) checkRelocations(ctx context.Context, local, tip oid.ID) error {
-	relocations, err := s.workingCopy.ListRelocations(ctx, local, tip)
+	relocations, err := rewrite.ListRelocations(ctx, s.repo, local, tip)
 	if len(relocations) == 0 {
 		return err
 	}
@@ -37,13 +38,13 @@ func (s *Session) checkRelocations(ctx context.Context, local, tip oid.ID) error
 		"Merge them, which shows how to resolve each conflict:  git causal merge")
 }
 
-func describeRelocations(relocations []workcopy.Relocation) string {
-	paths := mapSlice(relocations, func(relocation workcopy.Relocation) string { return relocation.Path })
+func describeRelocations(relocations []rewrite.Relocation) string {
+	paths := mapSlice(relocations, func(relocation rewrite.Relocation) string { return relocation.Path })
 	return "One side has added " + summarizePaths(paths) + " to a directory that the other has moved."
 }
 
 // refuseRelocations describes an unfinished merge. conflicts includes the paths of relocations, and commitCommand finishes it.
-func refuseRelocations(relocations []workcopy.Relocation, conflicts []string, commitCommand string) error {
+func refuseRelocations(relocations []rewrite.Relocation, conflicts []string, commitCommand string) error {
 	const maxListedCount = 10
 	lines := []string{describeRelocations(relocations)}
 	for _, relocation := range relocations[:min(len(relocations), maxListedCount)] {
@@ -51,7 +52,7 @@ func refuseRelocations(relocations []workcopy.Relocation, conflicts []string, co
 			lines = append(lines, fmt.Sprintf("  %s may belong at %s", explain.FormatName(relocation.Path), explain.FormatName(relocation.Destination)))
 		}
 	}
-	isRelocated := workcopy.MatchFiles(mapSlice(relocations, func(relocation workcopy.Relocation) string { return relocation.Path }))
+	isRelocated := pathspec.MatchFiles(mapSlice(relocations, func(relocation rewrite.Relocation) string { return relocation.Path }))
 	if others := slices.DeleteFunc(slices.Clone(conflicts), isRelocated); len(others) > 0 {
 		lines = append(lines, "These text files have conflicts too, which you resolve in a text editor: "+explain.FormatList(others))
 	}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -56,7 +56,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	updateOwnHelper(ctx, origin, hasMajority)
 	updatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
 	if hasMajority {
-		kept, _ := workcopy.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
+		kept, _ := history.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || isEpochNew(config, origin.GetEpoch()) {
 			if err := checkBeforeTransfer(ctx, remoteName, credentials, reporter); err != nil {
 				return err
@@ -126,7 +126,7 @@ func prefetchAfterTransfer(
 		return // A bare repository has no checkout.
 	}
 	defer s.Close()
-	if s.workingCopy.Remote != remoteName {
+	if s.repo.Remote != remoteName {
 		return
 	}
 	s.useReplica(replicaURL)
@@ -145,7 +145,7 @@ func checkBeforeTransfer(
 		return nil // A bare repository has no branch to rebase, and must still fetch.
 	}
 	defer s.Close()
-	if s.workingCopy.Remote != remoteName {
+	if s.repo.Remote != remoteName {
 		return nil
 	}
 	_, _, _ = s.server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.

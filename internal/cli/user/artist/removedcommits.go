@@ -9,19 +9,20 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
 
 // refuseRemovedCommits refuses to submit commit if that would bring back commits which a forced push removed from branch.
 func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, commit oid.ID, options SubmitOptions) error {
-	if branch.Name == api.DefaultBranch || branch.Tip == "" || s.workingCopy.TrackingTip.IsZero() {
+	if branch.Name == api.DefaultBranch || branch.Tip == "" || s.repo.TrackingTip.IsZero() {
 		return nil
 	}
 	tip, err := s.fetchTip(ctx, branch.Name, branch.Tip)
 	if err != nil {
 		return err
 	}
-	removed, err := s.workingCopy.ListRemovedCommits(ctx, commit, tip, api.DefaultBranch, branch.Scope)
+	removed, err := history.ListRemovedCommits(ctx, s.repo, commit, tip, api.DefaultBranch, branch.Scope)
 	if err != nil {
 		return err
 	}
@@ -29,15 +30,15 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 		return err
 	}
 	// A rebase excludes the ancestors of one commit, and HEAD may have merged tip already.
-	excluded, err := s.workingCopy.JoinCommits(ctx, append([]oid.ID{tip}, removed...))
+	excluded, err := history.JoinCommits(ctx, s.repo, append([]oid.ID{tip}, removed...))
 	if err != nil {
 		return err
 	}
-	publishCommand := "git reflog expire --expire=all " + shellescape.Quote(s.workingCopy.GetTrackingRef(branch.Name)) +
+	publishCommand := "git reflog expire --expire=all " + shellescape.Quote(s.repo.GetTrackingRef(branch.Name)) +
 		" && " + options.formatCommand()
 	dropAdvice := fmt.Sprintf("Drop them, and submit only your later commits:  git rebase --autostash --onto %.12s %.12s && %s",
 		tip, excluded, options.formatCommand())
-	hasMergedEdits, err := s.workingCopy.HasMergeWithOwnChanges(ctx, excluded, commit)
+	hasMergedEdits, err := history.HasMergeWithOwnChanges(ctx, s.repo, excluded, commit)
 	if err != nil {
 		return err
 	}

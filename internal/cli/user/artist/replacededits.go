@@ -32,16 +32,16 @@ func (s *Session) reportReplacements(replacements []api.Replacement, reportedIDs
 			"%s has replaced your unlanded edit of %s from branch %s, in merge %.12s on branch %s. Your commits are unchanged.\n"+
 				"List the versions:  git causal log %s",
 			replacement.ReplacedBy, files, replacement.SourceBranch, replacement.Revision, replacement.Branch,
-			explain.QuotePaths(s.workingCopy.GetRelativePath(path)))})
+			explain.QuotePaths(s.repo.GetRelativePath(path)))})
 	}
 }
 
 // groupForeignHeads returns those of paths whose head another user has pushed to another branch.
 func (s *Session) groupForeignHeads(ctx context.Context, paths []string) (sourcePaths, error) {
-	statuses, _, err := s.checkFiles(ctx, api.Branch{Name: s.workingCopy.Branch}, s.getBaseRevision(), mapSlice(paths, api.EncodePath))
+	statuses, _, err := s.checkFiles(ctx, api.Branch{Name: s.repo.Branch}, s.getBaseRevision(), mapSlice(paths, api.EncodePath))
 	sources := sourcePaths{}
 	for index, status := range statuses {
-		if head := status.Head; head != nil && !head.IsBase && head.Branch != s.workingCopy.Branch && head.Author != s.credentials.GetAccountName() {
+		if head := status.Head; head != nil && !head.IsBase && head.Branch != s.repo.Branch && head.Author != s.credentials.GetAccountName() {
 			sources.add(head.Author, head.Branch, paths[index])
 		}
 	}
@@ -65,7 +65,7 @@ func (s *Session) formatKeepTrailers(ctx context.Context, job *mergeJob, plan me
 	if len(keptPaths) == 0 {
 		return "", nil
 	}
-	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: job.scope}, job.ours)
+	local, err := s.readCarries(ctx, api.Branch{Name: s.repo.Branch, Scope: job.scope}, job.ours)
 	if err != nil {
 		return "", err
 	}

@@ -12,7 +12,12 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -50,12 +55,12 @@ type RescuedFile struct {
 // The changes are committed first and pushed second. Only then are they removed.
 func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult, error) {
 	result := RescueResult{Files: []RescuedFile{}}
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil {
 		return result, err
 	}
 	// Git cannot commit or check out in these states.
-	isInPlace := len(unmerged) > 0 || s.workingCopy.GetOperationInProgress() != ""
+	isInPlace := len(unmerged) > 0 || s.repo.GetOperationInProgress() != ""
 	notOnBranch := s.requireBranch(ctx, strings.TrimSpace("git causal rescue "+explain.QuotePaths(arguments...)))
 	if notOnBranch != nil && !isInPlace {
 		return result, notOnBranch
@@ -77,7 +82,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	case len(selection.uncommitted) > 0:
 		err = s.rescueInPlace(ctx, branch, selection.uncommitted, &result)
 	case len(selection.committed) > 0:
-		err = explainObstruction(s.workingCopy.RefuseUnmergedPaths(ctx, slices.Sorted(maps.Keys(unmerged))))
+		err = explainObstruction(checkout.RefuseUnmergedPaths(ctx, s.repo, slices.Sorted(maps.Keys(unmerged))))
 	}
 	if err != nil || len(result.Files) == 0 {
 		return result, err
@@ -97,7 +102,7 @@ func (s *Session) describeRescued(ctx context.Context, branch api.Branch, result
 		return err
 	}
 	for index, path := range paths {
-		entries, err := s.workingCopy.LookUpVersions(path, saved, s.workingCopy.Head)
+		entries, err := s.repo.LookUpVersions(path, saved, s.repo.Head)
 		if err != nil {
 			return err
 		}
@@ -132,7 +137,7 @@ func explainUnfinishedRescue(branch string, err error) error {
 
 // rescueSelection is what the user has named, and what status reports as unable to land.
 type rescueSelection struct {
-	matcher                workcopy.Matcher
+	matcher                pathspec.Matcher
 	committed, uncommitted localFiles
 	// ignoredPaths are those of uncommitted that Git ignores.
 	ignoredPaths []string
@@ -150,7 +155,7 @@ func (s *Session) selectRescued(ctx context.Context, branch api.Branch, argument
 	if err != nil {
 		return selection, err
 	}
-	isUnpushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	isUnpushed, err := s.findUnpushedFiles(ctx, s.repo.Branch)
 	if err != nil {
 		return selection, err
 	}
@@ -188,7 +193,7 @@ func (s *Session) selectRescued(ctx context.Context, branch api.Branch, argument
 	}
 	// A rewrite needs an abort first, and these edits must be saved before that.
 	editedPaths, err := s.listEditsInConflicts(ctx)
-	if slices.ContainsFunc(editedPaths, workcopy.MatchFiles(named.listPaths())) {
+	if slices.ContainsFunc(editedPaths, pathspec.MatchFiles(named.listPaths())) {
 		selection.needsAbort = false
 	}
 	return selection, err
@@ -198,19 +203,19 @@ func (s *Session) selectRescued(ctx context.Context, branch api.Branch, argument
 // branch, since a submit would publish that commit after an interrupted rescue.
 func (s *Session) commitRescuedFiles(
 	ctx context.Context, rescued localFiles, ignoredPaths []string,
-) (inventory workcopy.Inventory, saved oid.ID, err error) {
-	changes, err := s.workingCopy.ListChanges(ctx)
+) (inventory snapshot.Inventory, saved oid.ID, err error) {
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return inventory, saved, err
 	}
-	isRescued := workcopy.MatchFiles(rescued.listPaths())
+	isRescued := pathspec.MatchFiles(rescued.listPaths())
 	// Git lists a nested repository as a directory.
 	paths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
 	paths = append(paths, ignoredPaths...)
-	if inventory, err = s.workingCopy.ReadInventory(ctx, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
+	if inventory, err = snapshot.ReadInventory(ctx, s.repo, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
 		return inventory, saved, err
 	}
-	if saved, err = s.workingCopy.CommitInventory(ctx, inventory, rescueSubject+"\n"); err == nil {
+	if saved, err = snapshot.CommitInventory(ctx, s.repo, inventory, rescueSubject+"\n"); err == nil {
 		saved, err = s.annotateCommits(ctx, saved)
 	}
 	return inventory, saved, err
@@ -243,14 +248,14 @@ func (s *Session) rescueByRewriting(
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
-	oldTip := s.workingCopy.Head
+	oldTip := s.repo.Head
 	if err := s.moveToRebuiltBranch(ctx, rebuilt, inventory); err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
 	}
 	if err := s.archiveRescuedWork(ctx, oldTip, rebuilt.tip); err != nil {
 		s.notifyInfo("The rescued edits may still count as missing work, which git causal resend would send: " + err.Error())
 	}
-	if planner.isSquashed && rebuilt.tip != s.workingCopy.SharedBase {
+	if planner.isSquashed && rebuilt.tip != s.repo.SharedBase {
 		s.notifyInfo("A merge had brought in what cannot land, so your other changes are now one commit.")
 	}
 	result.addFiles(rescued.listPaths())
@@ -259,7 +264,7 @@ func (s *Session) rescueByRewriting(
 		result.NextCommand = "git causal merge"
 	}
 	for _, source := range rebuilt.squashedSources {
-		name, err := s.workingCopy.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)
+		name, err := s.repo.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)
 		if err != nil {
 			return err
 		}
@@ -279,13 +284,13 @@ func (s *Session) listRescuedFiles(
 	ctx context.Context, dropped localFiles, rebuilt rebuiltBranch, uncommitted localFiles,
 ) (localFiles, error) {
 	rescued := maps.Clone(uncommitted)
-	if rebuilt.tip != s.workingCopy.Head {
-		changedPaths, err := s.workingCopy.ListChangedPaths(ctx, s.workingCopy.SharedBase, s.workingCopy.Head)
+	if rebuilt.tip != s.repo.Head {
+		changedPaths, err := history.ListChangedPaths(ctx, s.repo, s.repo.SharedBase, s.repo.Head)
 		if err != nil {
 			return nil, err
 		}
-		isChanged := workcopy.MatchFiles(changedPaths)
-		differentPaths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, rebuilt.tip)
+		isChanged := pathspec.MatchFiles(changedPaths)
+		differentPaths, err := s.repo.ListDifferentPaths(ctx, s.repo.Head, rebuilt.tip)
 		if err != nil {
 			return nil, err
 		}
@@ -325,7 +330,7 @@ func (s *Session) addRecreatedFiles(ctx context.Context, rescued, dropped localF
 }
 
 // moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
-func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch, saved workcopy.Inventory) error {
+func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch, saved snapshot.Inventory) error {
 	err := s.moveBranchDiscarding(ctx, cmp.Or(rebuilt.integrated, rebuilt.tip), saved)
 	if isObstructed(err) && !rebuilt.integrated.IsZero() {
 		s.notifyInfo("The branch has newer changes to other files that you changed, so it was not pulled.")
@@ -337,23 +342,23 @@ func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch
 // annotateCommits returns a copy of tip that shares no unpushed commit with it. The commits that stay on the
 // working branch must not become another scope's, or the server would take their push for a cross-scope merge.
 func (s *Session) annotateCommits(ctx context.Context, tip oid.ID) (oid.ID, error) {
-	return s.workingCopy.Rewrite(ctx, tip, workcopy.Rewriting{
-		Note: "\nRescued from branch " + s.workingCopy.GetOperationBranch() + ".\n",
+	return rewrite.Rewrite(ctx, s.repo, tip, rewrite.Rewriting{
+		Note: "\nRescued from branch " + s.repo.GetOperationBranch() + ".\n",
 	})
 }
 
 // pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
 func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *RescueResult) error {
-	commit, err := s.workingCopy.ReadCommit(saved)
+	commit, err := s.repo.ReadCommit(saved)
 	if err != nil {
 		return err
 	}
 	date := commit.Committer.Time.Format(time.DateOnly)
 	var branch string
-	var request workcopy.PushRequest
+	var request gittransfer.PushRequest
 	for _, prefix := range chain.ListRescuePrefixes(s.credentials.GetAccountName()) {
 		branch = fmt.Sprintf("%s%s-%.8s", prefix, date, saved)
-		request = workcopy.PushRequest{
+		request = gittransfer.PushRequest{
 			Commit:  saved,
 			Ref:     api.BranchRefPrefix + branch,
 			Options: []string{api.PushOptionScope + "=" + branch},
@@ -366,5 +371,5 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 		return err
 	}
 	result.Branch, result.Revision = branch, saved.String()
-	return s.workingCopy.Git.Run(ctx, "update-ref", request.Ref, saved.String())
+	return s.repo.Git.Run(ctx, "update-ref", request.Ref, saved.String())
 }

@@ -8,7 +8,11 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -18,13 +22,13 @@ const conflictRescueSubject = "Save versions from an unfinished operation"
 // conflictRescue divides the versions of conflicted files into those to keep and those to save.
 type conflictRescue struct {
 	// kept are the entries that the index and the working tree get.
-	kept []workcopy.File
+	kept []gitrepo.File
 	// saved are the versions that leave the working copy, one per file.
-	saved []workcopy.File
+	saved []gitrepo.File
 	// superseded are further versions, which precede saved in the rescue branch's history.
-	superseded []workcopy.File
+	superseded []gitrepo.File
 	// staged are the versions that only the index has. They precede superseded.
-	staged []workcopy.File
+	staged []gitrepo.File
 }
 
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
@@ -45,7 +49,7 @@ func (s *Session) rescueInPlace(
 	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
-	picked, err := s.workingCopy.ListCollidingVersions(ctx, selected.hasPath)
+	picked, err := rewrite.ListCollidingVersions(ctx, s.repo, selected.hasPath)
 	if err != nil {
 		return err
 	}
@@ -58,8 +62,8 @@ func (s *Session) rescueInPlace(
 		return err
 	}
 	// Saving an edit that an abort would overwrite decides nothing, because its conflict stays in the index.
-	isUndecided, isEdited := workcopy.MatchFiles(plan.undecidedPaths), workcopy.MatchFiles(editedPaths)
-	isChoice := !s.workingCopy.GetMergeHead().IsZero() && slices.ContainsFunc(paths, isUndecided)
+	isUndecided, isEdited := pathspec.MatchFiles(plan.undecidedPaths), pathspec.MatchFiles(editedPaths)
+	isChoice := !s.repo.GetMergeHead().IsZero() && slices.ContainsFunc(paths, isUndecided)
 	rebaseRefusal, err := s.findRebaseRefusal(ctx)
 	if err != nil {
 		return err
@@ -73,7 +77,7 @@ func (s *Session) rescueInPlace(
 	} else if len(paths) == 0 {
 		return s.refuseUndecidedMerge(ctx, plan.undecidedPaths)
 	}
-	inventory, err := s.workingCopy.ReadInventory(ctx, paths, true)
+	inventory, err := snapshot.ReadInventory(ctx, s.repo, paths, true)
 	if err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (s *Session) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	for _, files := range [][]workcopy.File{rescue.staged, rescue.superseded} {
+	for _, files := range [][]gitrepo.File{rescue.staged, rescue.superseded} {
 		if len(files) == 0 {
 			continue
 		}
@@ -100,11 +104,11 @@ func (s *Session) rescueInPlace(
 		return err
 	}
 	result.addFiles(paths)
-	tree, err := s.workingCopy.ReplaceInCommit(ctx, s.workingCopy.Head, rescue.kept)
+	tree, err := s.repo.ReplaceInCommit(ctx, s.repo.Head, rescue.kept)
 	if err == nil && keepsConflicts {
-		err = s.workingCopy.RestoreConflicts(ctx, inventory)
+		err = checkout.RestoreConflicts(ctx, s.repo, inventory)
 	} else if err == nil {
-		err = s.workingCopy.RestoreFiles(ctx, tree, inventory)
+		err = checkout.RestoreFiles(ctx, s.repo, tree, inventory)
 	}
 	if err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
@@ -117,8 +121,8 @@ func (s *Session) rescueInPlace(
 // unfinished rebase as a second parent. The index can lack versions of that tip, as after the user has staged one
 // side of a conflict, and only the reflog would have them once the rebase ends.
 func (s *Session) copyOperationHeads(ctx context.Context, result *RescueResult) (oid.ID, error) {
-	head, err := s.annotateCommits(ctx, s.workingCopy.Head)
-	_, originalHead := s.workingCopy.ReadRebase()
+	head, err := s.annotateCommits(ctx, s.repo.Head)
+	_, originalHead := checkout.ReadRebase(s.repo)
 	if err != nil || originalHead.IsZero() {
 		return head, err
 	}
@@ -126,44 +130,44 @@ func (s *Session) copyOperationHeads(ctx context.Context, result *RescueResult) 
 	if err != nil || original == originalHead || original == head {
 		return head, err // The server has originalHead, or gets it as head.
 	}
-	commit, err := s.workingCopy.ReadCommit(head)
+	commit, err := s.repo.ReadCommit(head)
 	if err != nil {
 		return oid.Zero, err
 	}
 	result.OriginalRevision = original.String()
-	return s.workingCopy.CreateCommit(ctx, commit.Tree, conflictRescueSubject+"\n", head, original)
+	return s.repo.CreateCommit(ctx, commit.Tree, conflictRescueSubject+"\n", head, original)
 }
 
 // addMergedMoveHalves adds to selected the other ends of the moves that an unfinished
 // merge has beyond plan, as when Git has followed a renamed directory.
 func (s *Session) addMergedMoveHalves(ctx context.Context, plan mergePlan, selected localFiles) error {
-	if s.workingCopy.GetMergeHead().IsZero() {
+	if s.repo.GetMergeHead().IsZero() {
 		return nil
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return err
 	}
-	paths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, plan.Tree)
+	paths, err := s.repo.ListDifferentPaths(ctx, s.repo.Head, plan.Tree)
 	if err != nil {
 		return err
 	}
-	paths = append(paths, mapSlice(changes, func(change workcopy.Change) string { return change.Path })...)
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, slices.Compact(slices.Sorted(slices.Values(paths))), true)
+	paths = append(paths, mapSlice(changes, func(change snapshot.Change) string { return change.Path })...)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, slices.Compact(slices.Sorted(slices.Values(paths))), true)
 	if err != nil {
 		return err
 	}
-	var differences []workcopy.Difference
+	var differences []gitrepo.Difference
 	for _, file := range working {
-		planned, err := s.workingCopy.LookUpInTree(plan.Tree, file.Path)
+		planned, err := s.repo.LookUpInTree(plan.Tree, file.Path)
 		if err != nil {
 			return err
 		}
 		if !hasSameContent(planned, file) {
-			differences = append(differences, workcopy.Difference{Old: planned, New: file})
+			differences = append(differences, gitrepo.Difference{Old: planned, New: file})
 		}
 	}
-	moves, err := s.workingCopy.ListMoves(ctx, differences)
+	moves, err := snapshot.ListMoves(ctx, s.repo, differences)
 	for _, path := range moves.ListConnected(selected.hasPath) {
 		selected.add(path)
 	}
@@ -173,16 +177,16 @@ func (s *Session) addMergedMoveHalves(ctx context.Context, plan mergePlan, selec
 // addRelocatedSources adds to selected each file of HEAD that Git has moved into a selected conflict, as when it
 // follows a renamed directory onto an incoming file. Otherwise the delete of that source would stay staged.
 func (s *Session) addRelocatedSources(ctx context.Context, selected localFiles) error {
-	if !s.workingCopy.GetMergeHead().IsZero() {
+	if !s.repo.GetMergeHead().IsZero() {
 		return nil
 	}
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil {
 		return err
 	}
 	isRelocated := map[oid.ID]bool{}
 	for path, conflict := range unmerged {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, path)
 		if err != nil {
 			return err
 		}
@@ -193,13 +197,13 @@ func (s *Session) addRelocatedSources(ctx context.Context, selected localFiles) 
 	if len(isRelocated) == 0 {
 		return nil
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	for _, change := range changes {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, change.Path)
 		if err != nil {
 			return err
 		}
-		if isRelocated[committed.ID] && !s.workingCopy.IsOnDisk(change.Path) {
+		if isRelocated[committed.ID] && !s.repo.IsOnDisk(change.Path) {
 			selected.add(change.Path)
 		}
 	}
@@ -208,22 +212,22 @@ func (s *Session) addRelocatedSources(ctx context.Context, selected localFiles) 
 
 // planUnfinishedOperation plans the merge, rebase or cherry-pick that Git has stopped at. Any other has no plan.
 func (s *Session) planUnfinishedOperation(ctx context.Context, scope string) (mergePlan, error) {
-	incoming := s.workingCopy.GetIncomingCommit()
+	incoming := s.repo.GetIncomingCommit()
 	if incoming.IsZero() {
 		return mergePlan{}, nil
 	}
-	commit, err := s.workingCopy.ReadCommit(incoming)
+	commit, err := s.repo.ReadCommit(incoming)
 	if err != nil {
 		return mergePlan{}, err
 	}
-	var merge workcopy.Merge
+	var merge rewrite.Merge
 	switch {
-	case incoming == s.workingCopy.GetMergeHead():
-		merge, err = s.workingCopy.MergeCommits(ctx, s.workingCopy.Head, incoming)
+	case incoming == s.repo.GetMergeHead():
+		merge, err = rewrite.MergeCommits(ctx, s.repo, s.repo.Head, incoming)
 	case len(commit.Parents) == 0:
 		return mergePlan{}, nil
 	default:
-		merge, err = s.workingCopy.PickCommit(ctx, s.workingCopy.Head, incoming)
+		merge, err = rewrite.PickCommit(ctx, s.repo, s.repo.Head, incoming)
 	}
 	if err != nil {
 		return mergePlan{}, err
@@ -237,7 +241,7 @@ func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) erro
 	if err != nil {
 		return err
 	}
-	source, err := s.workingCopy.FindBranchOf(ctx, s.workingCopy.GetMergeHead(), chain.RescuePrefix, chain.ReservedRescuePrefix)
+	source, err := s.repo.FindBranchOf(ctx, s.repo.GetMergeHead(), chain.RescuePrefix, chain.ReservedRescuePrefix)
 	if err != nil {
 		return err
 	}
@@ -253,15 +257,15 @@ func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) erro
 // divideVersions keeps the planned version, or that of HEAD where there is none. The versions in picked take
 // precedence over those in the index.
 func (s *Session) divideVersions(
-	ctx context.Context, plan mergePlan, inventory workcopy.Inventory, picked map[string]workcopy.File,
+	ctx context.Context, plan mergePlan, inventory snapshot.Inventory, picked map[string]gitrepo.File,
 ) (conflictRescue, error) {
 	var rescue conflictRescue
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	unmerged, err := snapshot.ListUnmerged(ctx, s.repo)
 	if err != nil {
 		return rescue, err
 	}
-	isPlanned := workcopy.MatchFiles(plan.correctedPaths)
-	isConflict := workcopy.MatchFiles(slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts))
+	isPlanned := pathspec.MatchFiles(plan.correctedPaths)
+	isConflict := pathspec.MatchFiles(slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts))
 	for _, local := range inventory.Files {
 		path, kept, saved := local.Working.Path, local.Committed, local.Working
 		if local.HasStagedOnlyEdit() {
@@ -272,11 +276,11 @@ func (s *Session) divideVersions(
 		} else if conflict, isUnmerged := unmerged[path]; isUnmerged {
 			saved = conflict.Theirs
 		}
-		planned, err := s.workingCopy.LookUpInTree(plan.Tree, path)
+		planned, err := s.repo.LookUpInTree(plan.Tree, path)
 		if err != nil {
 			return rescue, err
 		}
-		isMerged := !s.workingCopy.GetMergeHead().IsZero() && !isConflict(path)
+		isMerged := !s.repo.GetMergeHead().IsZero() && !isConflict(path)
 		if (isPlanned(path) || isMerged) && !hasSameContent(planned, kept) {
 			kept, saved = planned, kept
 		}
@@ -284,14 +288,14 @@ func (s *Session) divideVersions(
 		if _, isPicked := picked[path]; isPicked && !working.IsAbsent() && (working.ID == unmerged[path].Ours.ID || working.ID == unmerged[path].Theirs.ID) {
 			working.ID = kept.ID // The merge driver has left a stage on disk, which is no resolution by the user.
 		}
-		rescue.add(kept, saved, working, s.workingCopy.HasWorkingMarkers(path))
+		rescue.add(kept, saved, working, snapshot.HasWorkingMarkers(s.repo, path))
 	}
 	return rescue, nil
 }
 
 // add also saves a working file that the user has changed since the conflict. It counts as
 // the user's version unless it has conflict markers.
-func (r *conflictRescue) add(kept, saved, working workcopy.File, hasMarkers bool) {
+func (r *conflictRescue) add(kept, saved, working gitrepo.File, hasMarkers bool) {
 	switch {
 	case hasSameContent(working, kept) || hasSameContent(working, saved):
 	case hasMarkers || working.IsAbsent():
@@ -303,22 +307,22 @@ func (r *conflictRescue) add(kept, saved, working workcopy.File, hasMarkers bool
 }
 
 func (s *Session) commitEntries(
-	ctx context.Context, parent oid.ID, files []workcopy.File, subject string,
+	ctx context.Context, parent oid.ID, files []gitrepo.File, subject string,
 ) (oid.ID, error) {
-	tree, err := s.workingCopy.ReplaceInCommit(ctx, parent, files)
+	tree, err := s.repo.ReplaceInCommit(ctx, parent, files)
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.CreateCommit(ctx, tree, subject+"\n", parent)
+	return s.repo.CreateCommit(ctx, tree, subject+"\n", parent)
 }
 
 // getContinueCommand returns the next step of a working copy that may be in a conflict or a Git operation.
 func (s *Session) getContinueCommand(ctx context.Context) (string, error) {
-	changes, err := s.workingCopy.ListChanges(ctx)
-	operation := s.workingCopy.GetOperationInProgress()
-	isStaged := slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsStaged })
+	changes, err := snapshot.ListChanges(ctx, s.repo)
+	operation := s.repo.GetOperationInProgress()
+	isStaged := slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsStaged })
 	switch {
-	case operation == "" || slices.ContainsFunc(changes, workcopy.Change.IsUnmerged):
+	case operation == "" || slices.ContainsFunc(changes, snapshot.Change.IsUnmerged):
 		return "git causal status", err
 	case !isStaged && operation != "merge" && operation != "rebase":
 		// These refuse to continue with an empty commit.

@@ -9,7 +9,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -20,11 +22,11 @@ import (
 // findMissingPush returns the commit of this clone's last push of the current or rebased branch,
 // if the remote-tracking ref has it and HEAD lacks it. Otherwise it returns zero.
 func (s *Session) findMissingPush(ctx context.Context) (oid.ID, error) {
-	workingCopy, branch := s.workingCopy, s.workingCopy.GetOperationBranch()
+	repo, branch := s.repo, s.repo.GetOperationBranch()
 	if branch == "" {
 		return oid.Zero, nil
 	}
-	trackingTip, err := workingCopy.ResolveCommit(ctx, workingCopy.GetTrackingRef(branch))
+	trackingTip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(branch))
 	if err != nil || trackingTip.IsZero() {
 		return oid.Zero, err
 	}
@@ -36,21 +38,21 @@ func (s *Session) findMissingPush(ctx context.Context) (oid.ID, error) {
 	pushed := cmp.Or(update.Submitted, update.NewTip)
 	if update.Ref == "" {
 		// Only Git has recorded a push from before setup.
-		reflogs, err := workingCopy.ListTrackingUpdates(ctx, []string{branch})
+		reflogs, err := history.ListTrackingUpdates(ctx, repo, []string{branch})
 		if err != nil {
 			return oid.Zero, err
 		}
-		if index := slices.IndexFunc(reflogs[branch], func(entry workcopy.TrackingUpdate) bool { return entry.IsPush }); index >= 0 {
+		if index := slices.IndexFunc(reflogs[branch], func(entry history.TrackingUpdate) bool { return entry.IsPush }); index >= 0 {
 			pushed = reflogs[branch][index].Tip
 		}
 	}
-	if pushed.IsZero() || pushed == workingCopy.Head || update.IsLost {
+	if pushed.IsZero() || pushed == repo.Head || update.IsLost {
 		return oid.Zero, nil
 	}
-	if isOnServer, err := workingCopy.IsAncestor(ctx, pushed, trackingTip); err != nil || !isOnServer {
+	if isOnServer, err := repo.IsAncestor(ctx, pushed, trackingTip); err != nil || !isOnServer {
 		return oid.Zero, err
 	}
-	if isInHead, err := workingCopy.IsAncestor(ctx, pushed, workingCopy.Head); err != nil || isInHead {
+	if isInHead, err := repo.IsAncestor(ctx, pushed, repo.Head); err != nil || isInHead {
 		return oid.Zero, err
 	}
 	return pushed, nil
@@ -64,28 +66,28 @@ func (s *Session) refuseRescueOfRewrittenBranch(ctx context.Context, rescued, un
 	if err != nil || pushed.IsZero() {
 		return err
 	}
-	job, err := s.prepareMerge(ctx, s.workingCopy.Branch, MergeOptions{})
+	job, err := s.prepareMerge(ctx, s.repo.Branch, MergeOptions{})
 	if err != nil || job.theirs.IsZero() {
 		return err
 	}
-	if isOnServer, err := s.workingCopy.IsAncestor(ctx, pushed, job.theirs); err != nil || !isOnServer {
+	if isOnServer, err := s.repo.IsAncestor(ctx, pushed, job.theirs); err != nil || !isOnServer {
 		return err
 	}
 	if err := s.buildMerge(ctx, &job); err != nil || len(job.plan.stalePaths) > 0 {
 		return err
 	}
-	needsLock := workcopy.MatchFiles(mapSlice(job.plan.locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) }))
+	needsLock := pathspec.MatchFiles(mapSlice(job.plan.locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) }))
 	reports, err := s.assessChanges(ctx)
 	if err != nil || slices.ContainsFunc(reports, func(report FileReport) bool { return report.isUnpushableEdit() && needsLock(report.Path) }) {
 		return err
 	}
-	changedPaths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, job.merged)
+	changedPaths, err := s.repo.ListDifferentPaths(ctx, s.repo.Head, job.merged)
 	if err != nil || slices.ContainsFunc(changedPaths, uncommitted.hasPath) {
 		return err
 	}
 	return refuse(CodeLocalEdits, s.describeMissingPush(pushed),
 		"Merge the pushed commits, and then rescue:  git causal merge && git causal rescue "+
-			explain.QuotePaths(mapSlice(rescued.listPaths(), s.workingCopy.GetRelativePath)...))
+			explain.QuotePaths(mapSlice(rescued.listPaths(), s.repo.GetRelativePath)...))
 }
 
 // findRebaseRefusal returns the refusal of a rescue in an unfinished rebase whose HEAD lacks the last push, or nil.
@@ -99,7 +101,7 @@ func (s *Session) findRebaseRefusal(ctx context.Context) (*api.Refusal, error) {
 
 // findRebaseCure returns the last push if HEAD of an unfinished rebase lacks it, and the command that replaces that rebase by a merge.
 func (s *Session) findRebaseCure(ctx context.Context) (pushed oid.ID, command string, err error) {
-	onto, originalHead := s.workingCopy.ReadRebase()
+	onto, originalHead := checkout.ReadRebase(s.repo)
 	if onto.IsZero() {
 		return oid.Zero, "", nil
 	}
@@ -109,10 +111,10 @@ func (s *Session) findRebaseCure(ctx context.Context) (pushed oid.ID, command st
 	if command, err = s.formatAbortCommand(ctx); err != nil {
 		return oid.Zero, "", err
 	}
-	if isMerged, err := s.workingCopy.IsAncestor(ctx, onto, originalHead); err != nil || isMerged {
+	if isMerged, err := s.repo.IsAncestor(ctx, onto, originalHead); err != nil || isMerged {
 		return pushed, command, err
 	}
-	source, err := s.workingCopy.FindBranchOf(ctx, onto, chain.RescuePrefix, chain.ReservedRescuePrefix)
+	source, err := s.repo.FindBranchOf(ctx, onto, chain.RescuePrefix, chain.ReservedRescuePrefix)
 	if source != "" {
 		command += " && git causal merge " + explain.QuotePaths(source)
 	}
@@ -121,5 +123,5 @@ func (s *Session) findRebaseCure(ctx context.Context) (pushed oid.ID, command st
 
 func (s *Session) describeMissingPush(pushed oid.ID) string {
 	return fmt.Sprintf("HEAD lacks your last push of %s, %.12s, so a rescue could drop a pushed version. Nothing was changed.",
-		explain.FormatName(s.workingCopy.GetOperationBranch()), pushed)
+		explain.FormatName(s.repo.GetOperationBranch()), pushed)
 }

@@ -6,7 +6,11 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -24,7 +28,7 @@ type rescuePlanner struct {
 	// tip is the branch's tip on the server, or zero.
 	tip oid.ID
 	// isSelected limits which edits are set aside only because another user holds their lock.
-	isSelected workcopy.Matcher
+	isSelected pathspec.Matcher
 	// groups has, for each changed file, the files that must stay with it.
 	groups map[filekey.Key][]string
 	// isCreatedOrDeleted has an entry for each path that differs between the pushed base and HEAD.
@@ -48,26 +52,26 @@ type rebuiltBranch struct {
 }
 
 func (s *Session) newRescuePlanner(
-	ctx context.Context, branch api.Branch, isSelected workcopy.Matcher,
+	ctx context.Context, branch api.Branch, isSelected pathspec.Matcher,
 ) (_ *rescuePlanner, err error) {
 	p := &rescuePlanner{
 		session: s, scope: branch.Scope, isSelected: isSelected,
 		groups: map[filekey.Key][]string{}, isCreatedOrDeleted: map[string]bool{}, dropped: localFiles{},
 	}
-	if branch.Name == s.workingCopy.Branch {
+	if branch.Name == s.repo.Branch {
 		p.tip, err = s.fetchBranch(ctx, branch)
 		if err != nil {
 			return nil, err
 		}
 	}
-	differences, err := s.workingCopy.Diff(ctx, s.workingCopy.SharedBase, s.workingCopy.Head)
+	differences, err := s.repo.Diff(ctx, s.repo.SharedBase, s.repo.Head)
 	if err != nil {
 		return nil, err
 	}
 	for _, difference := range differences {
 		p.isCreatedOrDeleted[difference.New.Path] = difference.Old.IsAbsent() || difference.New.IsAbsent()
 	}
-	preview, err := s.previewPush(ctx, p.scope, s.workingCopy.SharedBase, s.workingCopy.Head)
+	preview, err := s.previewPush(ctx, p.scope, s.repo.SharedBase, s.repo.Head)
 	for _, encoded := range preview.Groups {
 		group := mapSlice(encoded, api.DecodePath)
 		for _, path := range group {
@@ -97,12 +101,12 @@ func (p *rescuePlanner) dropFiles(paths []string) bool {
 // planRescue returns the rebuilt branch and the files to set aside, among which every move is whole.
 // uncommitted has the selected uncommitted changes, and gains the other ends of their moves.
 func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted localFiles) (rebuiltBranch, localFiles, error) {
-	workingCopy, changed := p.session.workingCopy, localFiles{}
-	if err := changed.addUncommitted(ctx, workingCopy); err != nil {
+	repo, changed := p.session.repo, localFiles{}
+	if err := changed.addUncommitted(ctx, repo); err != nil {
 		return rebuiltBranch{}, nil, err
 	}
 	// p.groups lacks a move that a merge brought in, and one whose ends are not in one commit.
-	moves, err := workingCopy.ListNetMoves(ctx, workingCopy.SharedBase, workingCopy.Head, changed.listPaths())
+	moves, err := snapshot.ListNetMoves(ctx, repo, repo.SharedBase, repo.Head, changed.listPaths())
 	if err != nil {
 		return rebuiltBranch{}, nil, err
 	}
@@ -137,11 +141,11 @@ func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted localFiles) 
 // listSeparatedEnds returns the paths of moves that would stay changed, while a rescued end returns to its pushed
 // version in tip. It omits the paths that are in a whole move at tip.
 func (p *rescuePlanner) listSeparatedEnds(
-	ctx context.Context, moves workcopy.Moves, tip oid.ID, rescued localFiles,
+	ctx context.Context, moves snapshot.Moves, tip oid.ID, rescued localFiles,
 ) ([]string, error) {
-	workingCopy, reverted := p.session.workingCopy, localFiles{}
+	repo, reverted := p.session.repo, localFiles{}
 	for _, path := range moves.ListConnected(rescued.hasPath) {
-		versions, err := workingCopy.LookUpVersions(path, workingCopy.SharedBase, tip)
+		versions, err := repo.LookUpVersions(path, repo.SharedBase, tip)
 		if err != nil {
 			return nil, err
 		}
@@ -153,8 +157,8 @@ func (p *rescuePlanner) listSeparatedEnds(
 	if len(ends) == 0 {
 		return nil, nil
 	}
-	keptMoves, err := workingCopy.ListNetMoves(ctx, workingCopy.SharedBase, tip, nil)
-	return slices.DeleteFunc(ends, workcopy.MatchFiles(slices.Concat(keptMoves...))), err
+	keptMoves, err := snapshot.ListNetMoves(ctx, repo, repo.SharedBase, tip, nil)
+	return slices.DeleteFunc(ends, pathspec.MatchFiles(slices.Concat(keptMoves...))), err
 }
 
 // rebuildUntilAccepted returns a branch that the server accepts once the user holds the free locks.
@@ -169,7 +173,7 @@ func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch
 			p.isSquashed = true
 		default:
 			// The refusal names a file that is unchanged by now, so its cause is among the remaining changes.
-			paths, err := p.session.workingCopy.ListDifferentPaths(ctx, p.session.workingCopy.SharedBase, rebuilt.tip)
+			paths, err := p.session.repo.ListDifferentPaths(ctx, p.session.repo.SharedBase, rebuilt.tip)
 			if err != nil || !p.dropFiles(paths) {
 				return rebuilt, err
 			}
@@ -184,17 +188,17 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	} else {
 		rebuilt.repair, err = s.repairBranch(ctx, mergeContext{scope: p.scope}, p.dropped.listPaths())
 	}
-	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		return rebuiltBranch{refusedPaths: conflict.Paths}, nil
 	}
 	if err != nil {
 		return rebuilt, err
 	}
-	oldTip, newTip := s.workingCopy.SharedBase, rebuilt.tip
+	oldTip, newTip := s.repo.SharedBase, rebuilt.tip
 	if !p.tip.IsZero() {
 		rebuilt.integrated, err = p.integrateRepair(ctx, rebuilt.repair)
 	}
-	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		rebuilt.refusedPaths = conflict.StalePaths
 	} else if err != nil {
 		return rebuilt, err
@@ -212,7 +216,7 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 			rebuilt.refusedPaths = append(rebuilt.refusedPaths, path)
 		}
 	}
-	isChoice := workcopy.MatchFiles(rebuilt.undecidedPaths)
+	isChoice := pathspec.MatchFiles(rebuilt.undecidedPaths)
 	for _, refusal := range preview.Refusals {
 		switch path := api.DecodePath(refusal.Path); {
 		case isDiscard(refusal) && isChoice(path):
@@ -237,7 +241,7 @@ func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired repair) (o
 		repeated, err := s.repairBranchOnto(ctx, mergeContext{scope: p.scope}, p.dropped.listPaths(), p.tip)
 		if err == nil {
 			repaired = repeated
-		} else if _, isConflict := errors.AsType[*workcopy.ConflictError](err); !isConflict {
+		} else if _, isConflict := errors.AsType[*rewrite.ConflictError](err); !isConflict {
 			return oid.Zero, err
 		}
 	}
@@ -247,7 +251,7 @@ func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired repair) (o
 // hasOtherMergeBase reports whether a squash of repaired would have another merge base on the server's tip.
 func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired repair) (bool, error) {
 	for index, source := range repaired.squashedSources {
-		base, err := p.session.workingCopy.FindMergeBase(ctx, p.tip, source)
+		base, err := p.session.repo.FindMergeBase(ctx, p.tip, source)
 		if err != nil || base != repaired.squashedBases[index] {
 			return err == nil, err
 		}
@@ -258,16 +262,16 @@ func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired repair) 
 // restorePushedVersions returns tip with a squash of the changes to the dropped files in the pushed commits that the
 // user has rewritten. The rescue removes the copies of those changes, so a forced push of tip would drop them.
 func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (oid.ID, error) {
-	workingCopy := p.session.workingCopy
+	repo := p.session.repo
 	rewrittenTip, err := p.findRewrittenTip(ctx, tip)
-	if err != nil || rewrittenTip.IsZero() || tip == workingCopy.Head {
+	if err != nil || rewrittenTip.IsZero() || tip == repo.Head {
 		return tip, err
 	}
-	merge, err := workingCopy.MergeCommits(ctx, tip, rewrittenTip)
+	merge, err := rewrite.MergeCommits(ctx, repo, tip, rewrittenTip)
 	if err != nil {
 		return tip, err
 	}
-	changedPaths, err := workingCopy.ListDifferentPaths(ctx, tip, merge.Tree)
+	changedPaths, err := repo.ListDifferentPaths(ctx, tip, merge.Tree)
 	if err != nil {
 		return tip, err
 	}
@@ -283,9 +287,9 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 		refusedPaths := slices.Concat(editedPaths, plan.undecidedPaths, plan.stalePaths, plan.textConflicts)
 		if len(refusedPaths) == 0 {
 			merge.Conflicts = nil
-			return workingCopy.CommitResolution(ctx, merge, plan.Resolution, pushedVersionsSubject+"\n")
+			return rewrite.CommitResolution(ctx, repo, merge, plan.Resolution, pushedVersionsSubject+"\n")
 		}
-		if refusedPaths = slices.DeleteFunc(refusedPaths, workcopy.MatchFiles(squash.omittedPaths)); len(refusedPaths) == 0 {
+		if refusedPaths = slices.DeleteFunc(refusedPaths, pathspec.MatchFiles(squash.omittedPaths)); len(refusedPaths) == 0 {
 			return tip, nil
 		}
 		squash.omittedPaths = append(squash.omittedPaths, refusedPaths...)
@@ -295,16 +299,16 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 // findRewrittenTip returns the newest pushed commit that the branch has had and tip lacks, or zero.
 // If the rescue has replaced a merge of such commits by a squash, HEAD still has them.
 func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.ID, error) {
-	workingCopy := p.session.workingCopy
-	rewritten, err := workingCopy.FindDroppedCommits(ctx, p.tip)
+	repo := p.session.repo
+	rewritten, err := history.FindDroppedCommits(ctx, repo, p.tip)
 	if err != nil || !rewritten.Tip.IsZero() || p.tip.IsZero() {
 		return rewritten.Tip, err
 	}
-	mergedTip, err := workingCopy.FindMergeBase(ctx, workingCopy.Head, p.tip)
+	mergedTip, err := repo.FindMergeBase(ctx, repo.Head, p.tip)
 	if err != nil || mergedTip.IsZero() {
 		return oid.Zero, err
 	}
-	if isKept, err := workingCopy.IsAncestor(ctx, mergedTip, tip); err != nil || isKept {
+	if isKept, err := repo.IsAncestor(ctx, mergedTip, tip); err != nil || isKept {
 		return oid.Zero, err
 	}
 	return mergedTip, nil
@@ -312,14 +316,14 @@ func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.I
 
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.
 func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
-	workingCopy := p.session.workingCopy
-	differences, err := workingCopy.Diff(ctx, workingCopy.SharedBase, workingCopy.Head)
-	differences = slices.DeleteFunc(differences, func(difference workcopy.Difference) bool {
+	repo := p.session.repo
+	differences, err := repo.Diff(ctx, repo.SharedBase, repo.Head)
+	differences = slices.DeleteFunc(differences, func(difference gitrepo.Difference) bool {
 		return p.dropped[filekey.FromPath(difference.New.Path)].path != ""
 	})
 	if err != nil || len(differences) == 0 {
-		return workingCopy.SharedBase, err
+		return repo.SharedBase, err
 	}
-	files := mapSlice(differences, func(difference workcopy.Difference) workcopy.File { return difference.New })
-	return p.session.commitEntries(ctx, workingCopy.SharedBase, files, squashSubject)
+	files := mapSlice(differences, func(difference gitrepo.Difference) gitrepo.File { return difference.New })
+	return p.session.commitEntries(ctx, repo.SharedBase, files, squashSubject)
 }

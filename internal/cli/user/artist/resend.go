@@ -10,9 +10,12 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/plan/resend"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -133,18 +136,18 @@ func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) erro
 	}
 	// A push may start from another branch's commits, which their authors may have sent again.
 	r.followReplica()
-	if err := r.workingCopy.FetchTrackedBranches(ctx); err != nil {
+	if err := lfsfiles.FetchTrackedBranches(ctx, r.repo); err != nil {
 		return err
 	}
-	updates := slices.DeleteFunc(record.Updates, func(update lockview.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
+	updates := slices.DeleteFunc(record.Updates, func(update localstate.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
 	for _, work := range missing {
 		// Of two tips of one branch, a forced update has removed one, and no record says which.
 		isOnlyTip := !slices.ContainsFunc(missing, func(other missingWork) bool { return other.Branch == work.Branch && other.Commit != work.Commit })
-		if isOnlyTip && (work.Kind == workcopy.KeptProvisional || r.options.IncludesOthers) {
-			updates = append(updates, lockview.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
+		if isOnlyTip && (work.Kind == history.KeptProvisional || r.options.IncludesOthers) {
+			updates = append(updates, localstate.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
 		}
 	}
-	graph := newCommitGraph(ctx, r.workingCopy)
+	graph := newCommitGraph(ctx, r.repo)
 	for _, update := range updates {
 		branch := update.GetBranch()
 		tip, err := r.fetchServerTip(ctx, branch)
@@ -152,7 +155,7 @@ func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) erro
 			return err
 		}
 		hasOnlyOwnCommits := r.options.IncludesOthers || !slices.ContainsFunc(missing, func(work missingWork) bool {
-			return work.Branch == branch && !update.HasOldTip && slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
+			return work.Branch == branch && !update.HasOldTip && slices.ContainsFunc(work.commits, func(commit history.CommitSummary) bool {
 				return !work.isOwn[commit.ID] && graph.FindMergeBase(commit.ID, update.NewTip) == commit.ID && graph.FindMergeBase(commit.ID, tip) != commit.ID
 			})
 		})
@@ -175,7 +178,7 @@ func (r *resender) repeatPushes(ctx context.Context, missing []missingWork) erro
 }
 
 // repeatPush moves the branch of update from oldTip to update.NewTip. A refusal that a repetition would not cure goes to r.obstacles.
-func (r *resender) repeatPush(ctx context.Context, update lockview.RefUpdate, oldTip oid.ID) error {
+func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) error {
 	branch := update.GetBranch()
 	absentPaths, err := r.listAbsentContents(ctx, update.NewTip)
 	if err != nil || len(absentPaths) > 0 {
@@ -200,18 +203,18 @@ func (r *resender) repeatPush(ctx context.Context, update lockview.RefUpdate, ol
 
 // listAbsentContents returns the paths of the blobs and LFS objects that a push of commit needs, and that neither the clone nor the server has.
 func (s *Session) listAbsentContents(ctx context.Context, commit oid.ID) ([]string, error) {
-	absent, err := s.workingCopy.ListAbsentVersions(ctx, commit)
+	absent, err := lfsfiles.ListAbsentVersions(ctx, s.repo, commit)
 	if err == nil && len(absent) > 0 {
-		_ = s.workingCopy.FetchFiles(ctx, absent) // The next listing shows what the server lacks.
-		absent, err = s.workingCopy.ListAbsentVersions(ctx, commit)
+		_ = lfsfiles.FetchFiles(ctx, s.repo, absent) // The next listing shows what the server lacks.
+		absent, err = lfsfiles.ListAbsentVersions(ctx, s.repo, commit)
 	}
 	if err == nil && len(absent) == 0 {
-		var files []workcopy.PointerFile
-		if files, err = s.workingCopy.ListIntroducedPointerFiles(ctx, commit); err == nil {
+		var files []lfsfiles.PointerFile
+		if files, err = lfsfiles.ListIntroducedPointerFiles(ctx, s.repo, commit); err == nil {
 			absent, err = s.getCache().SelectLostVersions(ctx, files, true)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file workcopy.File) string { return file.Path })))), err
+	return slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file gitrepo.File) string { return file.Path })))), err
 }
 
 // refuseAbsentVersions explains a failed push of commit if it needs a blob that a restore has lost. It returns nil otherwise.
@@ -219,23 +222,23 @@ func (s *Session) refuseAbsentVersions(ctx context.Context, commit oid.ID) *api.
 	if epoch := s.remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
 		return nil
 	}
-	absent, _ := s.workingCopy.ListAbsentVersions(ctx, commit) // The caller reports the failed push.
+	absent, _ := lfsfiles.ListAbsentVersions(ctx, s.repo, commit) // The caller reports the failed push.
 	if len(absent) == 0 {
 		return nil
 	}
-	paths := slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file workcopy.File) string { return file.Path }))))
+	paths := slices.Compact(slices.Sorted(slices.Values(mapSlice(absent, func(file gitrepo.File) string { return file.Path }))))
 	return refuse(CodeLocalEdits,
 		"The push needs a version of "+summarizePaths(paths)+" that the server has lost and this clone never downloaded.",
 		"Its author can send it again. For the missing commits of this clone, follow the advice of:  git causal resend")
 }
 
 // pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.
-func (r *resender) pushUnderLocks(ctx context.Context, update lockview.RefUpdate, oldTip oid.ID) (err error) {
-	request := workcopy.PushRequest{Commit: update.NewTip, Ref: update.Ref, ReplacedTip: oldTip, Options: update.Options}
+func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) (err error) {
+	request := gittransfer.PushRequest{Commit: update.NewTip, Ref: update.Ref, ReplacedTip: oldTip, Options: update.Options}
 	base, branch := oldTip, api.Branch{}
 	if oldTip.IsZero() {
 		var scopeOptions []string
-		if base, err = r.workingCopy.FindForkPoint(ctx, update.NewTip); err == nil {
+		if base, err = history.FindForkPoint(ctx, r.repo, update.NewTip); err == nil {
 			branch, scopeOptions, err = r.restoreBranch(ctx, update.GetBranch(), base)
 		}
 		request.Options = slices.Concat(request.Options, scopeOptions)
@@ -260,16 +263,16 @@ func (r *resender) pushUnderLocks(ctx context.Context, update lockview.RefUpdate
 	if err != nil {
 		return err
 	}
-	return r.workingCopy.WriteTrackingRef(ctx, update.GetBranch(), update.NewTip)
+	return gittransfer.WriteTrackingRef(ctx, r.repo, update.GetBranch(), update.NewTip)
 }
 
 // repeatCarry makes the last carry among the unpushed ancestors of tip the private branch, as "lock --sync" had: only
 // that base revision can lock the carried files. It returns zero if there is none, or if the server refuses it.
 // It replaces an earlier private branch, which the next sync pushes again.
 func (r *resender) repeatCarry(ctx context.Context, scope string, tip oid.ID) (oid.ID, error) {
-	commits, err := r.workingCopy.ListUnpushed(ctx, tip)
+	commits, err := history.ListUnpushed(ctx, r.repo, tip)
 	for _, id := range slices.Backward(commits) {
-		commit, err := r.workingCopy.ReadCommit(id)
+		commit, err := r.repo.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -323,7 +326,7 @@ func (s *Session) restoreBranch(
 // lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
 // It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
 func (s *Session) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
-	changedPaths, err := s.workingCopy.ListPathsChangedByUnpushed(ctx, commit)
+	changedPaths, err := history.ListPathsChangedByUnpushed(ctx, s.repo, commit)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,10 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -21,23 +24,23 @@ import (
 func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
 	tip, err := r.fetchServerTip(ctx, work.Branch)
 	if err == nil && tip.IsZero() {
-		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
+		tip, err = history.FindForkPoint(ctx, r.repo, work.Commit)
 	}
 	if err != nil {
 		return err
 	}
-	followers, err := r.workingCopy.ListFollowers(ctx)
+	followers, err := history.ListFollowers(ctx, r.repo)
 	if err != nil {
 		return err
 	}
-	isKept := func(commit workcopy.CommitSummary) bool {
+	isKept := func(commit history.CommitSummary) bool {
 		return !r.options.Discards && (work.isOwn[commit.ID] || r.options.IncludesOthers)
 	}
-	kept := slices.DeleteFunc(slices.Clone(work.commits), func(commit workcopy.CommitSummary) bool { return !isKept(commit) })
+	kept := slices.DeleteFunc(slices.Clone(work.commits), func(commit history.CommitSummary) bool { return !isKept(commit) })
 	omitted := slices.DeleteFunc(slices.Clone(work.commits), isKept)
 	hasKeptWork := len(kept) > 0 || (!work.lostTip.IsZero() && !r.options.Discards)
 	if hasKeptWork && len(followers[work.Branch]) == 0 {
-		if err := workcopy.WriteRefs(ctx, r.workingCopy.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
+		if err := gitrepo.WriteRefs(ctx, r.repo.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
 			return err
 		}
 		followers[work.Branch] = []string{work.Branch}
@@ -48,11 +51,11 @@ func (r *resender) keepLocally(ctx context.Context, work missingWork) error {
 	}
 	var carrier string // It is a follower that has the kept commits.
 	for _, follower := range followers[work.Branch] {
-		oldTip, err := r.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		oldTip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
 		if err != nil {
 			return err
 		}
-		hasKept, err := r.workingCopy.IsAncestor(ctx, newestKept, oldTip)
+		hasKept, err := r.repo.IsAncestor(ctx, newestKept, oldTip)
 		if err == nil && !tip.IsZero() {
 			err = r.omitFromFollower(ctx, work, follower, oldTip, tip, omitted)
 		}
@@ -99,7 +102,7 @@ func (r *resender) describeKeptWork(ctx context.Context, work missingWork, carri
 	}
 	summary += " Its commits are unpushed work on " + explain.FormatName(carrier) + ".\n"
 	command := "git switch " + shellescape.Quote(carrier) + " && "
-	tip, err := r.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+carrier)
+	tip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+carrier)
 	if err != nil {
 		return err
 	}
@@ -108,7 +111,7 @@ func (r *resender) describeKeptWork(ctx context.Context, work missingWork, carri
 		r.addRemaining("%sCheck them, then submit them:  %sgit causal submit", summary, command)
 		return err
 	}
-	base, err := r.workingCopy.FindForkPoint(ctx, tip)
+	base, err := history.FindForkPoint(ctx, r.repo, tip)
 	r.addRemaining("%sSubmit only their result, as one commit:  %sgit reset --soft %.12s && git causal submit -m \"Restore lost work\"", summary, command, base)
 	return err
 }
@@ -124,15 +127,15 @@ func (w *missingWork) formatCherryPick() string {
 
 // omitFromFollower replaces oldTip, that of follower, by a copy on tip that lacks omitted. It does nothing if oldTip has none of those.
 func (r *resender) omitFromFollower(
-	ctx context.Context, work missingWork, follower string, oldTip, tip oid.ID, omitted []workcopy.CommitSummary,
+	ctx context.Context, work missingWork, follower string, oldTip, tip oid.ID, omitted []history.CommitSummary,
 ) error {
-	rewriting, err := r.workingCopy.PlanOmission(ctx, oldTip, tip, mapSlice(omitted, func(commit workcopy.CommitSummary) oid.ID { return commit.ID }))
+	rewriting, err := rewrite.PlanOmission(ctx, r.repo, oldTip, tip, mapSlice(omitted, func(commit history.CommitSummary) oid.ID { return commit.ID }))
 	if err != nil || len(rewriting.IsOmitted) == 0 {
 		return err
 	}
 	var paths []string
 	if !r.options.Discards {
-		if paths, err = r.workingCopy.ListDependentPaths(ctx, rewriting); err != nil {
+		if paths, err = rewrite.ListDependentPaths(ctx, r.repo, rewriting); err != nil {
 			return err
 		}
 	}
@@ -146,7 +149,7 @@ func (r *resender) omitFromFollower(
 	// A branch that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
 	branch, _, _ := r.server.GetBranch(ctx, work.Branch)
 	rewriting.Resolve = r.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
-	newTip, err := r.workingCopy.Rewrite(ctx, oldTip, rewriting)
+	newTip, err := rewrite.Rewrite(ctx, r.repo, oldTip, rewriting)
 	if err == nil {
 		err = r.moveLocalBranch(ctx, follower, oldTip, newTip)
 	}
@@ -154,7 +157,7 @@ func (r *resender) omitFromFollower(
 		return err
 	}
 	remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
-	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
 			tip, work.Commit, shellescape.Quote(follower))
 	}
@@ -163,30 +166,30 @@ func (r *resender) omitFromFollower(
 
 // moveLocalBranch also updates the worktree that has the branch checked out, if there is one.
 func (s *Session) moveLocalBranch(ctx context.Context, branch string, oldTip, newTip oid.ID) error {
-	if branch == s.workingCopy.Branch {
+	if branch == s.repo.Branch {
 		return s.moveBranch(ctx, newTip)
 	}
-	worktree, err := s.workingCopy.OpenWorktree(ctx, branch)
+	worktree, err := s.repo.OpenWorktree(ctx, branch)
 	if err != nil {
 		return err
 	}
 	if worktree == nil {
-		return s.workingCopy.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+branch, newTip.String(), oldTip.String())
+		return s.repo.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+branch, newTip.String(), oldTip.String())
 	}
 	defer worktree.Close()
-	worktree.Git = s.workingCopy.Git
+	worktree.Git = s.repo.Git
 	worktree.Git.Directory = worktree.Root
-	return worktree.MoveBranch(ctx, newTip)
+	return checkout.MoveBranch(ctx, worktree, newTip)
 }
 
 // followRepeatedPushes fast-forwards the current branch to its repeated pushes, which a pull without setup may have dropped from it.
 func (r *resender) followRepeatedPushes(ctx context.Context) error {
-	name := cmp.Or(r.workingCopy.GetUpstream(r.workingCopy.Branch), r.workingCopy.Branch)
+	name := cmp.Or(r.repo.GetUpstream(r.repo.Branch), r.repo.Branch)
 	if !slices.ContainsFunc(r.result.Repeated, func(push RepeatedPush) bool { return push.Branch == name }) {
 		return nil
 	}
-	isBehind, err := r.workingCopy.IsAncestor(ctx, r.workingCopy.Head, r.serverTips[name])
-	if err != nil || !isBehind || r.workingCopy.Head == r.serverTips[name] {
+	isBehind, err := r.repo.IsAncestor(ctx, r.repo.Head, r.serverTips[name])
+	if err != nil || !isBehind || r.repo.Head == r.serverTips[name] {
 		return err
 	}
 	return r.moveBranch(ctx, r.serverTips[name])

@@ -10,7 +10,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/git/oid"
 )
@@ -22,7 +24,7 @@ func (r *resender) listManualSteps(ctx context.Context) error {
 	if err != nil || record.CountLostManualSteps() == 0 {
 		return err
 	}
-	updatesByRef := map[string][]lockview.RefUpdate{}
+	updatesByRef := map[string][]localstate.RefUpdate{}
 	for _, update := range record.Updates {
 		if update.IsLost && !update.IsFastForward() && !r.options.Discards {
 			updatesByRef[update.Ref] = append(updatesByRef[update.Ref], update)
@@ -43,9 +45,9 @@ func (r *resender) listManualSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) {
-		record.SettleUpdates(func(update lockview.RefUpdate) bool { return !update.IsFastForward() })
-		record.Retracts = slices.DeleteFunc(record.Retracts, func(retract lockview.Retract) bool { return retract.IsLost })
+	return r.store.UpdatePushRecord(func(record *localstate.PushRecord) {
+		record.SettleUpdates(func(update localstate.RefUpdate) bool { return !update.IsFastForward() })
+		record.Retracts = slices.DeleteFunc(record.Retracts, func(retract localstate.Retract) bool { return retract.IsLost })
 	})
 }
 
@@ -65,14 +67,14 @@ func (r *resender) listLostRetract(ctx context.Context, edits api.VoidedEdits) e
 }
 
 // listLostUpdates reports the step that repeats updates, the lost forced updates, deletions or tags of one ref.
-func (r *resender) listLostUpdates(ctx context.Context, updates []lockview.RefUpdate) (err error) {
+func (r *resender) listLostUpdates(ctx context.Context, updates []localstate.RefUpdate) (err error) {
 	last := updates[len(updates)-1]
 	var tip oid.ID
 	if last.IsBranch() {
 		tip, err = r.fetchServerTip(ctx, last.GetBranch())
 	} else {
 		r.followReplica()
-		tip, err = r.workingCopy.ReadServerRef(ctx, last.Ref)
+		tip, err = gittransfer.ReadServerRef(ctx, r.repo, last.Ref)
 	}
 	if err != nil {
 		return err
@@ -84,7 +86,7 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []lockview.RefUp
 	} else if !last.RemovedTip.IsZero() {
 		summary = strings.Replace(summary, "push", "forced push", 1)
 	}
-	graph := newCommitGraph(ctx, r.workingCopy)
+	graph := newCommitGraph(ctx, r.repo)
 	step := resend.FindManualStep(updates, tip, graph)
 	if step == resend.StepPush || step == resend.StepReplace {
 		r.manualTips[last.GetBranch()] = last.NewTip
@@ -92,11 +94,11 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []lockview.RefUp
 	switch step {
 	case resend.StepNone:
 	case resend.StepPush:
-		r.addRemaining("%s. To repeat it:  %s", summary, shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, refspec}))
+		r.addRemaining("%s. To repeat it:  %s", summary, shellescape.QuoteCommand([]string{"git", "push", r.repo.Remote, refspec}))
 	case resend.StepReplace:
 		formatCommand := func(newTip oid.ID) string {
 			lease := "--force-with-lease=" + last.Ref + ":" + tip.String()
-			return shellescape.QuoteCommand([]string{"git", "push", lease, r.workingCopy.Remote, formatID(newTip) + ":" + last.Ref})
+			return shellescape.QuoteCommand([]string{"git", "push", lease, r.repo.Remote, formatID(newTip) + ":" + last.Ref})
 		}
 		r.addRemaining("%s, which is at %.12s again. Unless someone has put that back on purpose:  %s", summary, tip, formatCommand(last.NewTip))
 		// A branch that has a retracted version of a file cannot lock it.
@@ -119,16 +121,16 @@ func (r *resender) listUnrecordedRefs(ctx context.Context, missing []missingWork
 	if err != nil {
 		return err
 	}
-	tips, err := r.workingCopy.ListTags(ctx)
+	tips, err := history.ListTags(ctx, r.repo)
 	if err != nil {
 		return err
 	}
 	maps.DeleteFunc(tips, func(ref string, tag oid.ID) bool { return record.FindLastUpdate(ref).NewTip == tag })
-	branches, err := r.workingCopy.ListUnpushedBranches(ctx)
+	branches, err := history.ListUnpushedBranches(ctx, r.repo)
 	for _, branch := range branches {
 		ref := api.BranchRefPrefix + branch
 		if err == nil && !slices.ContainsFunc(missing, func(work missingWork) bool { return work.Branch == branch }) {
-			if tips[ref], err = r.workingCopy.ResolveCommit(ctx, ref); record.FindLastUpdate(ref).NewTip == tips[ref] {
+			if tips[ref], err = r.repo.ResolveCommit(ctx, ref); record.FindLastUpdate(ref).NewTip == tips[ref] {
 				delete(tips, ref)
 			}
 		}
@@ -146,7 +148,7 @@ func (r *resender) listUnrecordedRefs(ctx context.Context, missing []missingWork
 				"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
 		} else if isMissing[query] {
 			r.addRemaining("The server lacks this clone's %s. If it had that tag before the restore:  %s",
-				explain.FormatName(query.Ref), shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, query.Ref}))
+				explain.FormatName(query.Ref), shellescape.QuoteCommand([]string{"git", "push", r.repo.Remote, query.Ref}))
 		}
 	}
 	return err

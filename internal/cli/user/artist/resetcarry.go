@@ -6,7 +6,11 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -14,7 +18,7 @@ import (
 // recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted
 // changes and that no edit needs. Otherwise those files would pass for the user's edits.
 func (s *Session) recommitResetCarry(ctx context.Context) error {
-	if private := s.workingCopy.ReadPrivateBranch(); private.Tip == s.base || private.LocalBranch != s.workingCopy.Branch {
+	if private := localstate.ReadPrivateBranch(s.repo); private.Tip == s.base || private.LocalBranch != s.repo.Branch {
 		return nil
 	}
 	history, err := s.readLastCarry(ctx)
@@ -22,13 +26,13 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 		return err
 	}
 	files := history.ListFiles(func(filekey.Key) bool { return true })
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(files, getCarriedPath), false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, mapSlice(files, getCarriedPath), false)
 	if err != nil {
 		return err
 	}
 	isEdited, isReset := map[filekey.Key]bool{}, map[filekey.Key]bool{}
 	for index, file := range files {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, file.Path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, file.Path)
 		if err != nil {
 			return err
 		}
@@ -41,12 +45,12 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 	if len(files) == 0 {
 		return nil
 	}
-	commit, err := carry.NewStore(s.workingCopy).Create(ctx, s.workingCopy.Head, files)
+	commit, err := carry.NewStore(s.repo).Create(ctx, s.repo.Head, files)
 	if err != nil {
 		return err
 	}
 	err = s.moveBranch(ctx, commit)
-	if _, isBlocked := errors.AsType[*workcopy.BlockedError](err); isBlocked {
+	if _, isBlocked := errors.AsType[*checkout.BlockedError](err); isBlocked {
 		return nil
 	}
 	return err
@@ -55,32 +59,32 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 // undoSoftResetOfCarry makes this branch's carry a commit again, if the index still has all of it and one of its files was edited since.
 // A commit of that edit would otherwise lack the version that it is based on.
 func (s *Session) undoSoftResetOfCarry(ctx context.Context) error {
-	private := s.workingCopy.ReadPrivateBranch()
+	private := localstate.ReadPrivateBranch(s.repo)
 	// A staged squash of the other branch has the same files.
-	if private.Parent != s.workingCopy.Head || private.LocalBranch != s.workingCopy.Branch || s.workingCopy.GetAbortableOperation() != "" {
+	if private.Parent != s.repo.Head || private.LocalBranch != s.repo.Branch || checkout.GetAbortableOperation(s.repo) != "" {
 		return nil
 	}
-	history, err := s.readLastCarry(ctx)
-	if history == nil {
+	carryHistory, err := s.readLastCarry(ctx)
+	if carryHistory == nil {
 		return err
 	}
-	files := history.ListFiles(func(filekey.Key) bool { return true })
+	files := carryHistory.ListFiles(func(filekey.Key) bool { return true })
 	paths := mapSlice(files, getCarriedPath)
-	isCarried := workcopy.MatchFiles(paths)
-	indexed, err := s.workingCopy.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return isCarried(file.Path) })
+	isCarried := pathspec.MatchFiles(paths)
+	indexed, err := s.repo.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return isCarried(file.Path) })
 	if err != nil || slices.ContainsFunc(files, func(file carry.File) bool { return indexed[file.Path].ID != file.ID }) {
 		return err
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, paths, false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, paths, false)
 	if err != nil {
 		return err
 	}
 	for index, file := range files {
 		if content := working[index].ID; content != file.ID && content != file.PreviousID {
-			if err := s.workingCopy.MoveHead(ctx, private.Tip); err != nil {
+			if err := checkout.MoveHead(ctx, s.repo, private.Tip); err != nil {
 				return err
 			}
-			s.base, err = s.workingCopy.FindBaseRevision(ctx)
+			s.base, err = history.FindBaseRevision(ctx, s.repo)
 			return err
 		}
 	}
@@ -91,14 +95,14 @@ func getCarriedPath(file carry.File) string { return file.Path }
 
 // readLastCarry returns the carry on the private branch, whichever local branch it was made for, or nil.
 func (s *Session) readLastCarry(ctx context.Context) (*carry.History, error) {
-	private := s.workingCopy.ReadPrivateBranch()
-	if private.Tip.IsZero() || s.workingCopy.GetOperationInProgress() != "" {
+	private := localstate.ReadPrivateBranch(s.repo)
+	if private.Tip.IsZero() || s.repo.GetOperationInProgress() != "" {
 		return nil, nil
 	}
-	if missing, err := s.workingCopy.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
+	if missing, err := s.repo.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
 		return nil, err
 	}
-	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, private.Tip, private.Parent)
+	history, err := carry.NewStore(s.repo).ReadHistory(ctx, private.Tip, private.Parent)
 	if err != nil {
 		return nil, err
 	}

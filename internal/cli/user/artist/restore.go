@@ -8,7 +8,10 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -76,7 +79,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 	if err != nil {
 		return result, err
 	}
-	reader := versionReader{session: s, scope: branch.Scope, initialHead: s.workingCopy.Head}
+	reader := versionReader{session: s, scope: branch.Scope, initialHead: s.repo.Head}
 	revisionName, err := s.expandLoggedRevision(ctx, branch.Scope, options)
 	if err != nil {
 		return result, err
@@ -107,7 +110,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 		}
 		lockedPaths = plan.listPaths()
 		lockOptions := LockOptions{
-			Paths: mapSlice(lockedPaths, s.workingCopy.GetRelativePath), Sync: true, isForRestore: true,
+			Paths: mapSlice(lockedPaths, s.repo.GetRelativePath), Sync: true, isForRestore: true,
 		}
 		locked, err := s.Lock(ctx, lockOptions)
 		if err != nil {
@@ -126,10 +129,10 @@ func (s *Session) expandLoggedRevision(ctx context.Context, scope string, option
 	if !abbreviatedIDPattern.MatchString(name) {
 		return name, nil
 	}
-	if commit, err := s.workingCopy.ResolveCommit(ctx, name); err != nil || !commit.IsZero() {
+	if commit, err := s.repo.ResolveCommit(ctx, name); err != nil || !commit.IsZero() {
 		return name, err
 	}
-	paths, err := s.parseRestoredPaths(options.Paths, s.workingCopy.Head)
+	paths, err := s.parseRestoredPaths(options.Paths, s.repo.Head)
 	for _, filePath := range paths {
 		links, err := versionReader{session: s, scope: scope}.listLinks(ctx, filePath)
 		if err != nil {
@@ -154,11 +157,11 @@ func (s *Session) resolveRestoredRevision(ctx context.Context, name string) (oid
 			return oid.Zero, err
 		}
 	}
-	revision, err := s.workingCopy.ResolveCommit(ctx, name)
+	revision, err := s.repo.ResolveCommit(ctx, name)
 	if err != nil || !revision.IsZero() {
 		return revision, err
 	}
-	branch, _, err := s.server.GetBranch(ctx, s.workingCopy.TrimBranchPrefix(name))
+	branch, _, err := s.server.GetBranch(ctx, s.repo.TrimBranchPrefix(name))
 	code := api.GetCode(err)
 	if code == api.CodeUnknownBranch || code == api.CodeInvalid || (err == nil && branch.Tip == "") {
 		return oid.Zero, notFound
@@ -180,7 +183,7 @@ func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]str
 		if !selector.IsSingleFile() {
 			return nil, refuse(CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
 		}
-		owners, err := s.workingCopy.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, s.workingCopy.Head)
+		owners, err := s.repo.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, s.repo.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -189,7 +192,7 @@ func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]str
 		}
 	}
 	// The owner of a sidecar that the user names with it need not be in either commit.
-	isNamed := workcopy.MatchFiles(slices.Clone(paths))
+	isNamed := pathspec.MatchFiles(slices.Clone(paths))
 	return slices.Compact(slices.DeleteFunc(paths, func(filePath string) bool {
 		owner := filekey.GetGroupPath(filePath)
 		return owner != filePath && isNamed(owner)
@@ -204,7 +207,7 @@ func (s *Session) parseRestoreDestination(argument string, assetCount int) (stri
 	if assetCount != 1 {
 		return "", refuse(CodeUsage, "--to takes the version of one file. Restore each file with its own command.")
 	}
-	paths, err := s.parseRestoredPaths([]string{argument}, s.workingCopy.Head)
+	paths, err := s.parseRestoredPaths([]string{argument}, s.repo.Head)
 	if err != nil {
 		return "", err
 	}
@@ -235,27 +238,27 @@ func (r versionReader) planRestore(
 }
 
 // prepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
-func (s *Session) prepareRestoredFiles(ctx context.Context, plan restorePlan) ([]workcopy.File, workcopy.Inventory, error) {
-	files, err := s.workingCopy.MatchLFSAttributes(ctx, mapSlice(plan.listVersions(), func(file restoredVersion) workcopy.File {
-		return workcopy.File{Path: file.path, Mode: file.version.Mode, ID: file.version.ID}
+func (s *Session) prepareRestoredFiles(ctx context.Context, plan restorePlan) ([]gitrepo.File, snapshot.Inventory, error) {
+	files, err := checkout.MatchLFSAttributes(ctx, s.repo, mapSlice(plan.listVersions(), func(file restoredVersion) gitrepo.File {
+		return gitrepo.File{Path: file.path, Mode: file.version.Mode, ID: file.version.ID}
 	}))
 	if err != nil {
-		return nil, workcopy.Inventory{}, err
+		return nil, snapshot.Inventory{}, err
 	}
 	replaced, err := s.readReplacedVersions(ctx, files)
 	return files, replaced, err
 }
 
 // readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
-func (s *Session) readReplacedVersions(ctx context.Context, files []workcopy.File) (workcopy.Inventory, error) {
+func (s *Session) readReplacedVersions(ctx context.Context, files []gitrepo.File) (snapshot.Inventory, error) {
 	changes := localFiles{}
-	if err := changes.addUncommitted(ctx, s.workingCopy); err != nil {
-		return workcopy.Inventory{}, err
+	if err := changes.addUncommitted(ctx, s.repo); err != nil {
+		return snapshot.Inventory{}, err
 	}
-	inventory, err := s.workingCopy.ReadInventory(ctx, mapSlice(files, func(file workcopy.File) string { return file.Path }), false)
-	var blocked workcopy.BlockedError
+	inventory, err := snapshot.ReadInventory(ctx, s.repo, mapSlice(files, func(file gitrepo.File) string { return file.Path }), false)
+	var blocked checkout.BlockedError
 	for index, local := range inventory.Files {
-		isLost := func(version workcopy.File) bool {
+		isLost := func(version gitrepo.File) bool {
 			return version.ID != files[index].ID && version.ID != local.Committed.ID
 		}
 		isOutsideCone := local.Working.IsAbsent() && !changes.hasPath(local.Working.Path)
@@ -275,14 +278,14 @@ func (s *Session) applyRestore(ctx context.Context, plan restorePlan) ([]Restore
 	if err != nil {
 		return nil, err
 	}
-	if err := s.workingCopy.WriteFiles(ctx, files, replaced); err != nil {
+	if err := checkout.WriteFiles(ctx, s.repo, files, replaced); err != nil {
 		return nil, err
 	}
-	if err := s.workingCopy.ConfirmReplacement(replaced); err != nil {
+	if err := snapshot.ConfirmReplacement(s.repo, replaced); err != nil {
 		return nil, err
 	}
 	var restored []RestoredFile
-	isAsset := workcopy.MatchFiles(plan.listPaths())
+	isAsset := pathspec.MatchFiles(plan.listPaths())
 	for _, file := range plan.listVersions() {
 		if isAsset(file.path) || len(file.replaced) > 0 {
 			restored = append(restored, RestoredFile{file.path, file.version.Path, file.version.IsAbsent(), file.replaced})

@@ -10,7 +10,9 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -20,12 +22,12 @@ import (
 // refuseSecondCopies refuses a plan that writes a version beside a file which may be the same asset.
 // isLocked reports that no further sync changes HEAD.
 func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan, options RestoreOptions, isLocked bool) error {
-	isWritten := workcopy.MatchFiles(plan.listPaths())
+	isWritten := pathspec.MatchFiles(plan.listPaths())
 	for _, asset := range plan {
 		if asset.version.IsAbsent() {
 			continue
 		}
-		isRedirector := !r.session.workingCopy.HasAsset(ctx, asset.version)
+		isRedirector := !snapshot.HasAsset(ctx, r.session.repo, asset.version)
 		candidates, err := r.listGUIDOwners(ctx, asset)
 		if err != nil {
 			return err
@@ -60,8 +62,8 @@ func (r versionReader) refuseSecondCopies(ctx context.Context, plan restorePlan,
 // listUnansweredPaths returns the other paths that can have asset. With hasDestination, the user has answered for
 // the files of r.initialHead, so only those count to which the command's own sync has brought an asset.
 func (r versionReader) listUnansweredPaths(ctx context.Context, asset restoredAsset, hasDestination bool) (paths []string, _ error) {
-	workingCopy := r.session.workingCopy
-	if hasDestination && workingCopy.Head == r.initialHead {
+	repo := r.session.repo
+	if hasDestination && repo.Head == r.initialHead {
 		return nil, nil
 	}
 	connected, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.path)
@@ -73,11 +75,11 @@ func (r versionReader) listUnansweredPaths(ctx context.Context, asset restoredAs
 		return connected, err
 	}
 	for _, filePath := range append(connected, asset.route.paths...) {
-		versions, err := workingCopy.LookUpVersions(filePath, r.initialHead, workingCopy.Head)
+		versions, err := repo.LookUpVersions(filePath, r.initialHead, repo.Head)
 		if err != nil {
 			return nil, err
 		}
-		if !workingCopy.HasAsset(ctx, versions[0]) && workingCopy.HasAsset(ctx, versions[1]) {
+		if !snapshot.HasAsset(ctx, repo, versions[0]) && snapshot.HasAsset(ctx, repo, versions[1]) {
 			paths = append(paths, filePath)
 		}
 	}
@@ -165,9 +167,9 @@ func (r versionReader) listForeignDestinations(ctx context.Context, asset restor
 	}
 	laterPaths, err := r.listMovedPaths(ctx, r.scope, destinations, getDestinations)
 	destinations = slices.DeleteFunc(append(destinations, laterPaths...), func(filePath string) bool {
-		file, lookupError := r.session.workingCopy.LookUpFile(r.revision, filePath)
+		file, lookupError := r.session.repo.LookUpFile(r.revision, filePath)
 		err = cmp.Or(err, lookupError)
-		return r.session.workingCopy.HasAsset(ctx, file)
+		return snapshot.HasAsset(ctx, r.session.repo, file)
 	})
 	return destinations, err
 }
@@ -202,21 +204,21 @@ func (r versionReader) listMovedPaths(
 func (r versionReader) listCommittedDestinations(
 	ctx context.Context, origin versionOrigin, filePath string, isAccounted bool,
 ) ([]string, error) {
-	workingCopy := r.session.workingCopy
-	lastChange, destinations, err := r.findDeparture(ctx, workingCopy.Head, filePath)
+	repo := r.session.repo
+	lastChange, destinations, err := r.findDeparture(ctx, repo.Head, filePath)
 	if err != nil || len(destinations) == 0 || origin.isBaseUnknown {
 		return destinations, err
 	}
-	current, err := workingCopy.LookUpFile(workingCopy.Head, filePath)
+	current, err := repo.LookUpFile(repo.Head, filePath)
 	if err != nil {
 		return nil, err
 	}
 	// A move concerns another asset if it precedes the origin, or if it is pushed and has left this one in place.
 	later := origin.commit
-	if isAccounted && workingCopy.HasAsset(ctx, current) {
-		later = workingCopy.SharedBase
+	if isAccounted && snapshot.HasAsset(ctx, repo, current) {
+		later = repo.SharedBase
 	}
-	if isUnrelated, err := workingCopy.IsAncestor(ctx, lastChange, later); err != nil || isUnrelated {
+	if isUnrelated, err := repo.IsAncestor(ctx, lastChange, later); err != nil || isUnrelated {
 		return nil, err
 	}
 	return destinations, nil
@@ -229,19 +231,19 @@ func (r versionReader) listNamesakes(ctx context.Context, filePath string) ([]st
 	if err != nil || slices.ContainsFunc(links, func(link api.Link) bool { return link.Content != "" }) {
 		return nil, err
 	}
-	return r.session.workingCopy.ListPathsNamed(ctx, path.Base(filePath))
+	return snapshot.ListPathsNamed(ctx, r.session.repo, path.Base(filePath))
 }
 
 // hasVersion reports whether HEAD has the content of version at filePath.
-func (r versionReader) hasVersion(filePath string, version workcopy.File) (bool, error) {
-	file, err := r.session.workingCopy.LookUpFile(r.session.workingCopy.Head, filePath)
+func (r versionReader) hasVersion(filePath string, version gitrepo.File) (bool, error) {
+	file, err := r.session.repo.LookUpFile(r.session.repo.Head, filePath)
 	return file.ID == version.ID, err
 }
 
 // isOccupied reports whether the head of filePath is an asset, or HEAD has one there that no sync will replace.
 func (r versionReader) isOccupied(ctx context.Context, filePath string, isLocked bool) (bool, error) {
-	workingCopy := r.session.workingCopy
-	versions, err := workingCopy.LookUpVersions(filePath, workingCopy.Head, workingCopy.SharedBase)
+	repo := r.session.repo
+	versions, err := repo.LookUpVersions(filePath, repo.Head, repo.SharedBase)
 	if err != nil {
 		return false, err
 	}
@@ -249,7 +251,7 @@ func (r versionReader) isOccupied(ctx context.Context, filePath string, isLocked
 	if err != nil {
 		return false, err
 	}
-	head, hasAsset := links[len(links)-1], workingCopy.HasAsset(ctx, versions[0])
+	head, hasAsset := links[len(links)-1], snapshot.HasAsset(ctx, repo, versions[0])
 	if head.Content == formatID(versions[0].ID) || hasAsset && (isLocked || versions[0].ID != versions[1].ID) {
 		return hasAsset, nil
 	}
@@ -260,31 +262,31 @@ func (r versionReader) isOccupied(ctx context.Context, filePath string, isLocked
 // listGUIDOwners returns the files of HEAD that have a GUID which asset brings to its path, except those other than
 // the asset itself that have it in the revision too.
 func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) (owners []string, _ error) {
-	workingCopy := r.session.workingCopy
+	repo := r.session.repo
 	for _, sidecar := range asset.sidecars {
-		current, err := workingCopy.LookUpFile(workingCopy.Head, sidecar.path)
+		current, err := repo.LookUpFile(repo.Head, sidecar.path)
 		if err != nil {
 			return nil, err
 		}
-		guid := workingCopy.ReadGUID(ctx, sidecar.version)
-		if guid == "" || guid == workingCopy.ReadGUID(ctx, current) {
+		guid := snapshot.ReadGUID(ctx, repo, sidecar.version)
+		if guid == "" || guid == snapshot.ReadGUID(ctx, repo, current) {
 			continue
 		}
-		atOrigin, err := workingCopy.LookUpFile(workingCopy.Head, sidecar.version.Path)
+		atOrigin, err := repo.LookUpFile(repo.Head, sidecar.version.Path)
 		if err != nil {
 			return nil, err
 		}
-		if workingCopy.ReadGUID(ctx, atOrigin) == guid {
+		if snapshot.ReadGUID(ctx, repo, atOrigin) == guid {
 			owners = append(owners, filekey.GetGroupPath(atOrigin.Path))
 		}
-		differences, err := workingCopy.Diff(ctx, r.revision, workingCopy.Head)
+		differences, err := repo.Diff(ctx, r.revision, repo.Head)
 		if err != nil {
 			return nil, err
 		}
 		for _, change := range differences {
 			owner := filekey.GetGroupPath(change.New.Path)
 			isSameKind := path.Ext(change.New.Path) == path.Ext(sidecar.path) && path.Ext(owner) == path.Ext(asset.path)
-			if isSameKind && workingCopy.ReadGUID(ctx, change.New) == guid && workingCopy.ReadGUID(ctx, change.Old) != guid {
+			if isSameKind && snapshot.ReadGUID(ctx, repo, change.New) == guid && snapshot.ReadGUID(ctx, repo, change.Old) != guid {
 				owners = append(owners, owner)
 			}
 		}
@@ -297,12 +299,12 @@ func (r versionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) 
 func (r versionReader) explainSecondCopy(
 	ctx context.Context, plan restorePlan, asset restoredAsset, otherPaths []string, options RestoreOptions,
 ) error {
-	workingCopy := r.session.workingCopy
-	argument := workingCopy.GetRelativePath(asset.version.Path)
+	repo := r.session.repo
+	argument := repo.GetRelativePath(asset.version.Path)
 	formatCommand := func(destination string, overwrites bool) string {
 		return RestoreOptions{
 			Revision: options.Revision, Paths: []string{argument}, Overwrite: overwrites,
-			Destination: workingCopy.GetRelativePath(destination), KeepBoth: destination == asset.path,
+			Destination: repo.GetRelativePath(destination), KeepBoth: destination == asset.path,
 		}.formatCommand()
 	}
 	subject := "That version of " + explain.FormatName(asset.version.Path)
@@ -336,13 +338,13 @@ func (r versionReader) explainSecondCopy(
 		}
 		if isMovable {
 			lines = append(lines, "Or move it, as that revision did:  "+
-				explain.FormatRestoreCommand(options.Revision, workingCopy.GetRelativePath(source.Path), argument))
+				explain.FormatRestoreCommand(options.Revision, repo.GetRelativePath(source.Path), argument))
 		}
 	}
 	var otherArguments []string
 	for _, other := range plan {
 		if other.version != asset.version && !other.isMoveSource {
-			otherArguments = append(otherArguments, workingCopy.GetRelativePath(other.version.Path))
+			otherArguments = append(otherArguments, repo.GetRelativePath(other.version.Path))
 		}
 	}
 	if len(otherArguments) > 0 {

@@ -11,7 +11,11 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -19,7 +23,7 @@ import (
 // restoredVersion is one file that a restore writes.
 type restoredVersion struct {
 	// version is absent if the restore deletes path.
-	version workcopy.File
+	version gitrepo.File
 	path    string
 	// replaced are the links that version lacks, oldest first.
 	replaced []api.Link
@@ -87,13 +91,13 @@ func (r versionReader) planAssets(ctx context.Context, namedPaths []string, dest
 // addMoveSources takes a move whole from the revision, if namedPaths has both its source and its destination.
 func (r versionReader) addMoveSources(ctx context.Context, plan restorePlan, namedPaths []string) (restorePlan, error) {
 	var sources []string
-	isNamed := workcopy.MatchFiles(namedPaths)
+	isNamed := pathspec.MatchFiles(namedPaths)
 	for _, asset := range plan {
 		if isNamed(asset.version.Path) {
 			sources = append(sources, asset.origin.sources...)
 		}
 	}
-	isSource, isPlanned := workcopy.MatchFiles(sources), workcopy.MatchFiles(plan.listPaths())
+	isSource, isPlanned := pathspec.MatchFiles(sources), pathspec.MatchFiles(plan.listPaths())
 	for _, namedPath := range namedPaths {
 		if !isSource(namedPath) || isPlanned(namedPath) {
 			continue
@@ -117,17 +121,17 @@ func (r versionReader) addMoveSources(ctx context.Context, plan restorePlan, nam
 
 // findMoveSource returns the file of the revision at sourcePath, and whether writing it removes the asset of the head.
 // If the head is a delete, only a carry would remove the file, and an unlock drops that carry.
-func (r versionReader) findMoveSource(ctx context.Context, sourcePath string) (_ workcopy.File, isMovable bool, _ error) {
-	version, err := r.session.workingCopy.LookUpFile(r.revision, sourcePath)
-	if err != nil || r.session.workingCopy.HasAsset(ctx, version) {
+func (r versionReader) findMoveSource(ctx context.Context, sourcePath string) (_ gitrepo.File, isMovable bool, _ error) {
+	version, err := r.session.repo.LookUpFile(r.revision, sourcePath)
+	if err != nil || snapshot.HasAsset(ctx, r.session.repo, version) {
 		return version, false, err
 	}
 	links, err := r.listLiveLinks(ctx, sourcePath)
 	return version, err == nil && links[len(links)-1].Content != "", err
 }
 
-func (r versionReader) planAsset(ctx context.Context, version workcopy.File, destination string) (asset restoredAsset, err error) {
-	workingCopy := r.session.workingCopy
+func (r versionReader) planAsset(ctx context.Context, version gitrepo.File, destination string) (asset restoredAsset, err error) {
+	repo := r.session.repo
 	asset.version = version
 	if asset.origin, err = r.findOrigin(ctx, version); err != nil {
 		return asset, err
@@ -135,12 +139,12 @@ func (r versionReader) planAsset(ctx context.Context, version workcopy.File, des
 	if asset.route, err = r.followMoves(ctx, asset.origin); err != nil {
 		return asset, err
 	}
-	isNewRedirector := !version.IsAbsent() && !workingCopy.HasAsset(ctx, version) && workingCopy.HasAsset(ctx, asset.origin.file)
+	isNewRedirector := !version.IsAbsent() && !snapshot.HasAsset(ctx, repo, version) && snapshot.HasAsset(ctx, repo, asset.origin.file)
 	if len(asset.origin.sources) > 0 || isNewRedirector {
 		destination = cmp.Or(destination, version.Path)
 	}
 	// A change of spelling is no link.
-	if asset.path, err = workingCopy.RespellPath(workingCopy.Head, cmp.Or(destination, asset.route.getLastPath())); err != nil {
+	if asset.path, err = rewrite.RespellPath(repo, repo.Head, cmp.Or(destination, asset.route.getLastPath())); err != nil {
 		return asset, err
 	}
 	if err := r.refuseMergeable(ctx, asset.restoredVersion); err != nil {
@@ -158,12 +162,12 @@ func (r versionReader) planAsset(ctx context.Context, version workcopy.File, des
 
 // refuseMergeable judges the version, and the file that it replaces. An absent file has no content to judge.
 func (r versionReader) refuseMergeable(ctx context.Context, file restoredVersion) error {
-	current, err := r.session.workingCopy.LookUpFile(r.session.workingCopy.Head, file.path)
+	current, err := r.session.repo.LookUpFile(r.session.repo.Head, file.path)
 	if err != nil {
 		return err
 	}
-	commits := []oid.ID{r.revision, r.session.workingCopy.Head}
-	for index, version := range []workcopy.File{file.version, current} {
+	commits := []oid.ID{r.revision, r.session.repo.Head}
+	for index, version := range []gitrepo.File{file.version, current} {
 		// A version that is unmergeable at its own path makes that path unmergeable.
 		if version.IsAbsent() || index == 1 && version.Path == file.version.Path && !file.version.IsAbsent() {
 			continue
@@ -182,7 +186,7 @@ func (r versionReader) refuseMergeable(ctx context.Context, file restoredVersion
 
 // addReplacedEdits counts the head and an unpushed edit as replaced, unless the version descends from their content.
 func (r versionReader) addReplacedEdits(ctx context.Context, file *restoredVersion, origin versionOrigin) error {
-	workingCopy := r.session.workingCopy
+	repo := r.session.repo
 	links, err := r.listLiveLinks(ctx, file.path)
 	if err != nil {
 		return err
@@ -195,25 +199,25 @@ func (r versionReader) addReplacedEdits(ctx context.Context, file *restoredVersi
 	case len(file.replaced) == 0 && !content.IsZero() && !origin.isAncestor[content]:
 		file.replaced = []api.Link{head}
 	}
-	versions, err := workingCopy.LookUpVersions(file.path, workingCopy.Head, workingCopy.SharedBase)
+	versions, err := repo.LookUpVersions(file.path, repo.Head, repo.SharedBase)
 	if err != nil || versions[0].ID == versions[1].ID || versions[0].IsAbsent() || origin.isAncestor[versions[0].ID] {
 		return err
 	}
-	position, isMergeable, err := r.findPosition(ctx, workingCopy.Head, file.path)
+	position, isMergeable, err := r.findPosition(ctx, repo.Head, file.path)
 	file.replacesLocalEdit = position.IsEdit || isMergeable
 	return err
 }
 
 // planSidecars gives asset the sidecars that its version has. If that has none, the path keeps its own.
 func (r versionReader) planSidecars(ctx context.Context, asset restoredAsset) (planned []restoredVersion, _ error) {
-	workingCopy := r.session.workingCopy
-	current, err := workingCopy.ListSidecars(workingCopy.Head, asset.path)
+	repo := r.session.repo
+	current, err := repo.ListSidecars(repo.Head, asset.path)
 	if err != nil {
 		return nil, err
 	}
 	if asset.version.IsAbsent() {
-		return mapSlice(current, func(file workcopy.File) restoredVersion {
-			return restoredVersion{version: workcopy.File{Path: file.Path}, path: file.Path}
+		return mapSlice(current, func(file gitrepo.File) restoredVersion {
+			return restoredVersion{version: gitrepo.File{Path: file.Path}, path: file.Path}
 		}), nil
 	}
 	sidecars, isInRevision, err := r.findSidecars(ctx, asset, len(current) > 0)
@@ -248,9 +252,9 @@ func (r versionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 // sidecars, or none, so they then come from the commit that the version is from. hasSidecars describes asset.path.
 func (r versionReader) findSidecars(
 	ctx context.Context, asset restoredAsset, hasSidecars bool,
-) (_ []workcopy.File, isInRevision bool, _ error) {
-	workingCopy := r.session.workingCopy
-	sidecars, err := workingCopy.ListSidecars(r.revision, asset.version.Path)
+) (_ []gitrepo.File, isInRevision bool, _ error) {
+	repo := r.session.repo
+	sidecars, err := repo.ListSidecars(r.revision, asset.version.Path)
 	if err != nil {
 		return nil, false, err
 	}
@@ -261,14 +265,14 @@ func (r versionReader) findSidecars(
 	if isSaved, err := r.isChangedWith(ctx, asset.version, sidecars); err != nil || isSaved {
 		return sidecars, true, err
 	}
-	if earlier, err := workingCopy.ListSidecars(asset.origin.commit, asset.origin.file.Path); err != nil || isMissing && len(earlier) > 0 {
+	if earlier, err := repo.ListSidecars(asset.origin.commit, asset.origin.file.Path); err != nil || isMissing && len(earlier) > 0 {
 		return earlier, false, err
 	}
 	commit, err := r.findEarlierCommit(ctx, asset, isMissing)
 	if err != nil || commit.IsZero() {
 		return sidecars, true, err
 	}
-	earlier, err := workingCopy.ListSidecars(commit, asset.version.Path)
+	earlier, err := repo.ListSidecars(commit, asset.version.Path)
 	if len(earlier) == 0 {
 		return sidecars, true, err
 	}
@@ -276,11 +280,11 @@ func (r versionReader) findSidecars(
 }
 
 // isChangedWith reports whether the revision has any of sidecars from the commit from which it has version.
-func (r versionReader) isChangedWith(ctx context.Context, version workcopy.File, sidecars []workcopy.File) (bool, error) {
-	versionChange, err := r.session.workingCopy.FindLastChange(ctx, r.revision, version.Path)
+func (r versionReader) isChangedWith(ctx context.Context, version gitrepo.File, sidecars []gitrepo.File) (bool, error) {
+	versionChange, err := history.FindLastChange(ctx, r.session.repo, r.revision, version.Path)
 	for index := 0; err == nil && index < len(sidecars); index++ {
 		var sidecarChange oid.ID
-		if sidecarChange, err = r.session.workingCopy.FindLastChange(ctx, r.revision, sidecars[index].Path); sidecarChange == versionChange {
+		if sidecarChange, err = history.FindLastChange(ctx, r.session.repo, r.revision, sidecars[index].Path); sidecarChange == versionChange {
 			return true, err
 		}
 	}
@@ -297,11 +301,11 @@ func (r versionReader) findEarlierCommit(ctx context.Context, asset restoredAsse
 	slices.Reverse(links)
 	index := slices.IndexFunc(links, func(link api.Link) bool { return link.Content == formatID(asset.version.ID) })
 	if index < 0 && asset.origin.isBaseUnknown {
-		stash, err := r.session.workingCopy.ResolveCommit(ctx, "refs/stash")
+		stash, err := r.session.repo.ResolveCommit(ctx, "refs/stash")
 		if err != nil {
 			return oid.Zero, err
 		}
-		if stashed, err := r.session.workingCopy.LookUpFile(stash, asset.version.Path); err != nil || stashed.ID == asset.version.ID {
+		if stashed, err := r.session.repo.LookUpFile(stash, asset.version.Path); err != nil || stashed.ID == asset.version.ID {
 			return stash, err
 		}
 		index = slices.IndexFunc(links, func(link api.Link) bool { return acceptsAnyLink && link.Content != "" })
@@ -316,49 +320,49 @@ func (r versionReader) findEarlierCommit(ctx context.Context, asset restoredAsse
 // isGUIDInUse reports whether sidecar would replace a GUID with one that HEAD still has at the sidecar's old path.
 // A conflict can leave a version beside the sidecars of another asset.
 func (r versionReader) isGUIDInUse(ctx context.Context, sidecar restoredVersion) (bool, error) {
-	workingCopy := r.session.workingCopy
+	repo := r.session.repo
 	var guids []string
 	for _, filePath := range []string{sidecar.version.Path, sidecar.path} {
-		file, err := workingCopy.LookUpFile(workingCopy.Head, filePath)
+		file, err := repo.LookUpFile(repo.Head, filePath)
 		if err != nil {
 			return false, err
 		}
-		guids = append(guids, workingCopy.ReadGUID(ctx, file))
+		guids = append(guids, snapshot.ReadGUID(ctx, repo, file))
 	}
-	return guids[0] != "" && guids[1] != "" && guids[0] != guids[1] && guids[0] == workingCopy.ReadGUID(ctx, sidecar.version), nil
+	return guids[0] != "" && guids[1] != "" && guids[0] != guids[1] && guids[0] == snapshot.ReadGUID(ctx, repo, sidecar.version), nil
 }
 
 // refuseConflictMarkers refuses a version of namedPath that is a committed conflict, and names the one before it.
 func (r versionReader) refuseConflictMarkers(ctx context.Context, asset restoredAsset, namedPaths []string, namedPath string) error {
-	workingCopy := r.session.workingCopy
+	repo := r.session.repo
 	files := restorePlan{asset}.listVersions()
 	if asset.origin.commit == r.revision && !asset.origin.isBaseUnknown {
 		files = asset.sidecars // The server accepts no link with conflict markers.
 	}
 	for _, file := range files {
-		hasMarkers, err := workingCopy.HasCommittedMarkers(ctx, file.version)
+		hasMarkers, err := snapshot.HasCommittedMarkers(ctx, repo, file.version)
 		if err != nil {
 			return err
 		}
 		if !hasMarkers {
 			continue
 		}
-		lastChange, err := workingCopy.FindLastChange(ctx, r.revision, file.version.Path)
+		lastChange, err := history.FindLastChange(ctx, repo, r.revision, file.version.Path)
 		if err != nil {
 			return err
 		}
-		commit, err := workingCopy.ReadCommit(lastChange)
+		commit, err := repo.ReadCommit(lastChange)
 		if err != nil || len(commit.Parents) == 0 {
 			return err
 		}
 		formatCommand := func(source oid.ID, paths ...string) string {
-			return explain.FormatRestoreCommand(source.String(), mapSlice(paths, workingCopy.GetRelativePath)...)
+			return explain.FormatRestoreCommand(source.String(), mapSlice(paths, repo.GetRelativePath)...)
 		}
 		lines := []string{
 			"That version of " + explain.FormatName(file.version.Path) + " has conflict markers. Nothing was restored.",
 			"Restore the version before it:  " + formatCommand(commit.Parents[0], asset.version.Path),
 		}
-		if otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), workcopy.MatchFiles([]string{namedPath})); len(otherPaths) > 0 {
+		if otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), pathspec.MatchFiles([]string{namedPath})); len(otherPaths) > 0 {
 			lines = append(lines, "Restore the other files:  "+formatCommand(r.revision, otherPaths...))
 		}
 		return refuse(CodeMergeConflict, lines...)

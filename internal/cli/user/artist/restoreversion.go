@@ -8,7 +8,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -27,7 +29,7 @@ type versionReader struct {
 // versionOrigin is the nearest ancestor of a version that is at a live link.
 type versionOrigin struct {
 	commit oid.ID
-	file   workcopy.File
+	file   gitrepo.File
 	// index is that of the link, or api.OffChain if the version precedes the chain or isBaseUnknown is set.
 	index int
 	// isAncestor has the contents from the version back to file.
@@ -39,11 +41,11 @@ type versionOrigin struct {
 }
 
 // findVersion returns the file that the revision has of the asset at filePath, which may be its earlier or its later path.
-func (r versionReader) findVersion(ctx context.Context, filePath string) (workcopy.File, error) {
+func (r versionReader) findVersion(ctx context.Context, filePath string) (gitrepo.File, error) {
 	candidates := []string{filePath}
 	for stepCount := 0; len(candidates) == 1 && stepCount < maxTracedSteps; stepCount++ {
-		version, err := r.session.workingCopy.LookUpFile(r.revision, candidates[0])
-		if err != nil || r.session.workingCopy.HasAsset(ctx, version) {
+		version, err := r.session.repo.LookUpFile(r.revision, candidates[0])
+		if err != nil || snapshot.HasAsset(ctx, r.session.repo, version) {
 			return version, err
 		}
 		lastChange, destinations, err := r.findDeparture(ctx, r.revision, version.Path)
@@ -61,20 +63,20 @@ func (r versionReader) findVersion(ctx context.Context, filePath string) (workco
 		}
 	}
 	if len(candidates) > 1 {
-		return workcopy.File{}, r.refuseAmbiguousVersion(filePath, candidates)
+		return gitrepo.File{}, r.refuseAmbiguousVersion(filePath, candidates)
 	}
-	return workcopy.File{}, refuse(CodeUsage,
+	return gitrepo.File{}, refuse(CodeUsage,
 		"Revision "+r.revision.String()+" has no version of "+explain.FormatName(filePath)+".",
 		"List its versions:  git causal log "+explain.QuotePaths(filePath))
 }
 
 // findDeparture returns the last commit of tip that changed filePath, or zero, and the paths to which it moved the asset there.
 func (r versionReader) findDeparture(ctx context.Context, tip oid.ID, filePath string) (oid.ID, []string, error) {
-	lastChange, err := r.session.workingCopy.FindLastChange(ctx, tip, filePath)
+	lastChange, err := history.FindLastChange(ctx, r.session.repo, tip, filePath)
 	if err != nil || lastChange.IsZero() {
 		return oid.Zero, nil, err
 	}
-	destinations, err := r.session.workingCopy.ListMovedPaths(ctx, lastChange, filePath, true)
+	destinations, err := snapshot.ListMovedPaths(ctx, r.session.repo, lastChange, filePath, true)
 	return lastChange, destinations, err
 }
 
@@ -91,7 +93,7 @@ func isArrival(link api.Link) bool   { return link.Move != nil && len(link.Move.
 func isDeparture(link api.Link) bool { return link.Move != nil && len(link.Move.To) > 0 }
 
 func (r versionReader) refuseAmbiguousVersion(namedPath string, candidates []string) error {
-	getRelativePath := r.session.workingCopy.GetRelativePath
+	getRelativePath := r.session.repo.GetRelativePath
 	lines := []string{
 		explain.FormatName(namedPath) + " was moved together with similar files, so its path at that revision is unknown. Nothing was restored.",
 	}
@@ -114,7 +116,7 @@ func (r versionReader) findPosition(ctx context.Context, commit oid.ID, filePath
 }
 
 // findOrigin steps back from version through unpushed, retracted and rescued commits.
-func (r versionReader) findOrigin(ctx context.Context, version workcopy.File) (versionOrigin, error) {
+func (r versionReader) findOrigin(ctx context.Context, version gitrepo.File) (versionOrigin, error) {
 	origin := versionOrigin{commit: r.revision, file: version, index: api.OffChain, isAncestor: map[oid.ID]bool{}}
 	for stepCount := range maxTracedSteps {
 		origin.isAncestor[origin.file.ID] = true
@@ -142,8 +144,8 @@ func (r versionReader) findOrigin(ctx context.Context, version workcopy.File) (v
 
 // precedesChain reports whether link 0 of the file of origin descends from its commit.
 func (r versionReader) precedesChain(ctx context.Context, origin versionOrigin) (bool, error) {
-	workingCopy := r.session.workingCopy
-	if isShared, err := workingCopy.IsAncestor(ctx, origin.commit, workingCopy.SharedBase); err != nil || !isShared {
+	repo := r.session.repo
+	if isShared, err := repo.IsAncestor(ctx, origin.commit, repo.SharedBase); err != nil || !isShared {
 		return false, err
 	}
 	links, err := r.listLinks(ctx, origin.file.Path)
@@ -154,29 +156,29 @@ func (r versionReader) precedesChain(ctx context.Context, origin versionOrigin) 
 	if err != nil {
 		return false, err
 	}
-	return workingCopy.IsAncestor(ctx, origin.commit, revisions[links[0].Revision])
+	return repo.IsAncestor(ctx, origin.commit, revisions[links[0].Revision])
 }
 
 // stepBack moves origin to the parent of the last change of its file, unless that change has no known base.
 func (r versionReader) stepBack(ctx context.Context, origin *versionOrigin) (hasParent bool, _ error) {
-	workingCopy := r.session.workingCopy
+	repo := r.session.repo
 	lastChange, destinations, err := r.findDeparture(ctx, origin.commit, origin.file.Path)
 	if err != nil || lastChange.IsZero() {
 		return false, err
 	}
-	commit, err := workingCopy.ReadCommit(lastChange)
+	commit, err := repo.ReadCommit(lastChange)
 	if err != nil || len(commit.Parents) == 0 {
 		return false, err
 	}
-	sources, err := workingCopy.ListMovedPaths(ctx, lastChange, origin.file.Path, false)
+	sources, err := snapshot.ListMovedPaths(ctx, repo, lastChange, origin.file.Path, false)
 	if err != nil {
 		return false, err
 	}
 	origin.sources = append(origin.sources, sources...)
-	isOtherAsset := len(sources) == 0 && len(destinations) > 0 && workingCopy.HasAsset(ctx, origin.file)
+	isOtherAsset := len(sources) == 0 && len(destinations) > 0 && snapshot.HasAsset(ctx, repo, origin.file)
 	isAmbiguous := len(sources) > 1
 	if len(sources) == 1 {
-		siblings, err := workingCopy.ListMovedPaths(ctx, lastChange, sources[0], true)
+		siblings, err := snapshot.ListMovedPaths(ctx, repo, lastChange, sources[0], true)
 		if err != nil {
 			return false, err
 		}
@@ -188,7 +190,7 @@ func (r versionReader) stepBack(ctx context.Context, origin *versionOrigin) (has
 		return false, nil
 	}
 	origin.commit = commit.Parents[0]
-	origin.file, err = workingCopy.LookUpFile(origin.commit, append(sources, origin.file.Path)[0])
+	origin.file, err = repo.LookUpFile(origin.commit, append(sources, origin.file.Path)[0])
 	return true, err
 }
 
@@ -261,10 +263,10 @@ func (r versionReader) listLinks(ctx context.Context, filePath string) ([]api.Li
 	if err != nil {
 		return nil, err
 	}
-	if workingCopy := r.session.workingCopy; chain.Base == nil {
-		file, err := workingCopy.LookUpFile(workingCopy.SharedBase, filePath)
+	if repo := r.session.repo; chain.Base == nil {
+		file, err := repo.LookUpFile(repo.SharedBase, filePath)
 		return []api.Link{{
-			Revision: formatID(workingCopy.SharedBase), Branch: workingCopy.Branch,
+			Revision: formatID(repo.SharedBase), Branch: repo.Branch,
 			Path: file.Path, Content: formatID(file.ID), IsBase: true,
 		}}, err
 	}

@@ -10,8 +10,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -120,7 +120,7 @@ func (s *Session) parseRetractSelection(options RetractOptions) (paths []string,
 		return nil, false, err
 	}
 	for _, selector := range selectors {
-		if selector.Kind == workcopy.KindGlob {
+		if selector.Kind == pathspec.KindGlob {
 			return nil, false, refuse(CodeUsage,
 				explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
 		}
@@ -158,7 +158,7 @@ func (s *Session) retractFile(
 	case err != nil:
 		return chain, err
 	default:
-		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		err = s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 			ledger.Retracting[ledgerKey] = request.ExpectedHead
 		})
 		if err != nil {
@@ -169,7 +169,7 @@ func (s *Session) retractFile(
 			return chain, err
 		}
 	}
-	ledgerErr := s.store.UpdateLedger(func(ledger *lockview.Ledger) { delete(ledger.Retracting, ledgerKey) })
+	ledgerErr := s.store.UpdateLedger(func(ledger *localstate.Ledger) { delete(ledger.Retracting, ledgerKey) })
 	return chain, cmp.Or(err, ledgerErr)
 }
 

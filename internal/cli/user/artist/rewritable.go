@@ -6,6 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,14 +16,14 @@ import (
 // A copy of one would repeat its edits as the user's own, even retracted ones. A carry stays rewritable although its
 // private branch has it, until another accepted commit descends from it.
 func (s *Session) listRewritable(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
-	unpushed, err := s.workingCopy.ListUnpushed(ctx, tip)
+	unpushed, err := history.ListUnpushed(ctx, s.repo, tip)
 	if err != nil {
 		return nil, err
 	}
 	var candidates []oid.ID
 	parents := map[oid.ID][]oid.ID{}
 	for _, id := range unpushed {
-		commit, err := s.workingCopy.ReadCommit(id)
+		commit, err := s.repo.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}

@@ -8,7 +8,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -16,13 +17,13 @@ const mergeDroppedCure = "Keep both the pushed commits and yours:  git causal me
 
 // refuseRewrittenBranch refuses a request that would bring back pushed commits which the user has rewritten or dropped.
 func (s *Session) refuseRewrittenBranch(
-	ctx context.Context, branch api.Branch, isCutOff bool, request workcopy.PushRequest, options SubmitOptions,
+	ctx context.Context, branch api.Branch, isCutOff bool, request gittransfer.PushRequest, options SubmitOptions,
 ) error {
 	dropped, tip, err := s.findDroppedCommits(ctx, branch)
 	if err == nil && (dropped.Tip.IsZero() || dropped.IsReset) {
 		var landed, landedTip oid.ID
 		if landed, landedTip, err = s.findDroppedSubmit(ctx, branch, isCutOff, request.Commit); !landed.IsZero() {
-			dropped, tip = workcopy.DroppedCommits{Tip: cmp.Or(dropped.Tip, landed)}, landedTip
+			dropped, tip = history.DroppedCommits{Tip: cmp.Or(dropped.Tip, landed)}, landedTip
 		}
 	}
 	if err != nil || dropped.Tip.IsZero() {
@@ -60,18 +61,18 @@ func (s *Session) refuseRewrittenBranch(
 // formatFollowUpCommand stores the tree of HEAD as a child of parent, and returns the command that moves the branch
 // there. "git commit" would add the user's staged changes, and cmd.exe cannot substitute the output of "git commit-tree".
 func (s *Session) formatFollowUpCommand(ctx context.Context, parent oid.ID) (string, error) {
-	head, err := s.workingCopy.ReadCommit(s.workingCopy.Head)
+	head, err := s.repo.ReadCommit(s.repo.Head)
 	if err != nil {
 		return "", err
 	}
-	followUp, err := s.workingCopy.CreateCommit(ctx, head.Tree, "Apply the rewritten commits\n", parent)
+	followUp, err := s.repo.CreateCommit(ctx, head.Tree, "Apply the rewritten commits\n", parent)
 	return fmt.Sprintf("git reset --soft %.12s", followUp), err
 }
 
 // refuseSyncOfRewrittenBranch refuses a sync that would merge rewritten commits with their pushed originals.
 // After a reset there are no copies, so the sync is an ordinary pull.
 func (s *Session) refuseSyncOfRewrittenBranch(ctx context.Context, branch api.Branch, options LockOptions) error {
-	if s.workingCopy.Head == s.base {
+	if s.repo.Head == s.base {
 		return nil
 	}
 	dropped, _, err := s.findDroppedCommits(ctx, branch)
@@ -79,7 +80,7 @@ func (s *Session) refuseSyncOfRewrittenBranch(ctx context.Context, branch api.Br
 		return err
 	}
 	summary, mergeCure := describeDroppedCommits(branch, dropped)+" Nothing was changed.", mergeDroppedCure+options.formatCommand()
-	amendedPaths, err := s.listAmendedEdits(ctx, branch.Scope, dropped.Tip, s.workingCopy.Head)
+	amendedPaths, err := s.listAmendedEdits(ctx, branch.Scope, dropped.Tip, s.repo.Head)
 	if err != nil {
 		return err
 	}
@@ -90,28 +91,28 @@ func (s *Session) refuseSyncOfRewrittenBranch(ctx context.Context, branch api.Br
 }
 
 // findDroppedCommits also returns the server's tip of branch, if there are any.
-func (s *Session) findDroppedCommits(ctx context.Context, branch api.Branch) (workcopy.DroppedCommits, oid.ID, error) {
-	dropped, err := s.workingCopy.FindDroppedCommits(ctx, s.workingCopy.TrackingTip)
+func (s *Session) findDroppedCommits(ctx context.Context, branch api.Branch) (history.DroppedCommits, oid.ID, error) {
+	dropped, err := history.FindDroppedCommits(ctx, s.repo, s.repo.TrackingTip)
 	if err != nil || dropped.Tip.IsZero() {
 		return dropped, oid.Zero, err
 	}
 	// The server's branch may have been replaced or deleted since the last fetch.
 	tip, err := s.fetchBranch(ctx, branch)
-	if err == nil && tip != s.workingCopy.TrackingTip {
-		dropped, err = s.workingCopy.FindDroppedCommits(ctx, tip)
+	if err == nil && tip != s.repo.TrackingTip {
+		dropped, err = history.FindDroppedCommits(ctx, s.repo, tip)
 	}
 	return dropped, tip, err
 }
 
-func describeDroppedCommits(branch api.Branch, dropped workcopy.DroppedCommits) string {
+func describeDroppedCommits(branch api.Branch, dropped history.DroppedCommits) string {
 	return fmt.Sprintf("You have rewritten or dropped pushed commits of %s, up to %.12s.", explain.FormatName(branch.Name), dropped.Tip)
 }
 
 // listAmendedEdits returns the unmergeable files of which commit replaces an edit in droppedTip. It returns none
 // if a squash of HEAD onto droppedTip would publish a withheld carry, or copy the commits of another branch.
 func (s *Session) listAmendedEdits(ctx context.Context, scope string, droppedTip, commit oid.ID) ([]string, error) {
-	boundary, err := s.workingCopy.ListPushedBoundary(ctx, commit)
-	if err != nil || commit != s.workingCopy.Head || !slices.Equal(boundary, []oid.ID{s.base}) {
+	boundary, err := gittransfer.ListPushedBoundary(ctx, s.repo, commit)
+	if err != nil || commit != s.repo.Head || !slices.Equal(boundary, []oid.ID{s.base}) {
 		return nil, err
 	}
 	preview, err := s.previewPush(ctx, scope, s.base, commit)
@@ -121,7 +122,7 @@ func (s *Session) listAmendedEdits(ctx context.Context, scope string, droppedTip
 		if refusal.Code != api.CodeBehind || parseError != nil {
 			continue
 		}
-		if isDropped, err := s.workingCopy.IsAncestor(ctx, revision, droppedTip); err != nil || !isDropped {
+		if isDropped, err := s.repo.IsAncestor(ctx, revision, droppedTip); err != nil || !isDropped {
 			return nil, err
 		}
 		paths = append(paths, api.DecodePath(refusal.Path))

@@ -7,23 +7,24 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 )
 
 // isConnectedBranch reports whether the local branch name is the server's branch of that name. It is if that one is
 // its upstream, if this clone has pushed to it, or if it contains commits that only that one has. A name alone proves
 // nothing: two users can choose the same one in different scopes. tip is the revision of the server's branch, or "".
-func isConnectedBranch(ctx context.Context, workingCopy *workcopy.Copy, name, tip string) (bool, error) {
-	if name == "" || name == api.DefaultBranch || workingCopy.GetUpstream(name) == name {
+func isConnectedBranch(ctx context.Context, repo *gitrepo.Repository, name, tip string) (bool, error) {
+	if name == "" || name == api.DefaultBranch || repo.GetUpstream(name) == name {
 		return name != "", nil
 	}
 	// A record that cannot be read proves nothing, and must not stop a stock command.
-	record, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadPushRecord()
+	record, _ := localstate.NewStore(repo.CommonDirectory).ReadPushRecord()
 	if !record.FindLastUpdate(api.BranchRefPrefix + name).NewTip.IsZero() {
 		return true, nil
 	}
-	return workingCopy.HasExclusiveCommits(ctx, name, tip)
+	return history.HasExclusiveCommits(ctx, repo, name, tip)
 }
 
 // refuseNameCollision refuses if the current branch shares only its name with pushed, the server's branch.
@@ -34,10 +35,10 @@ func (s *Session) refuseNameCollision(ctx context.Context, pushed api.Branch) er
 	if pushed.Namesake != nil {
 		return explain.RefuseNamesake(*pushed.Namesake, pushed.Scope)
 	}
-	if isConnected, err := isConnectedBranch(ctx, s.workingCopy, pushed.Name, pushed.Tip); err != nil || isConnected {
+	if isConnected, err := isConnectedBranch(ctx, s.repo, pushed.Name, pushed.Tip); err != nil || isConnected {
 		return err
 	}
-	name, remoteName := pushed.Name, s.workingCopy.Remote
+	name, remoteName := pushed.Name, s.repo.Remote
 	summary := "The server has another branch named " + explain.FormatName(name)
 	if pushed.Scope != "" {
 		summary += ", in scope " + explain.FormatName(pushed.Scope)
@@ -50,13 +51,13 @@ func (s *Session) refuseNameCollision(ctx context.Context, pushed api.Branch) er
 
 // rescanNewBranch corrects s.base and files, the result of scanChanges, if they are relative to another branch of the same name.
 func (s *Session) rescanNewBranch(ctx context.Context, files localFiles) (localFiles, error) {
-	isConnected, err := isConnectedBranch(ctx, s.workingCopy, s.workingCopy.Branch, "")
-	if err != nil || isConnected || s.base != s.workingCopy.SharedBase {
+	isConnected, err := isConnectedBranch(ctx, s.repo, s.repo.Branch, "")
+	if err != nil || isConnected || s.base != s.repo.SharedBase {
 		return files, err
 	}
-	if s.base, err = s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head); err != nil {
+	if s.base, err = history.FindForkPoint(ctx, s.repo, s.repo.Head); err != nil {
 		return files, err
 	}
-	s.workingCopy.SharedBase = s.base
+	s.repo.SharedBase = s.base
 	return s.scanChanges(ctx)
 }

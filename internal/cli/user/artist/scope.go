@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
 )
 
 // ScopesResult is the result of the scope commands.
@@ -47,22 +47,22 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
 			"Name a new branch as the trunk:  git causal scope create "+explain.QuotePaths(name)+" --trunk BRANCH")))
 	}
-	commit, err := s.workingCopy.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
+	commit, err := s.repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
 	if err != nil {
 		return scope, err
 	}
 	isLocalBranch := startPoint == "" && !commit.IsZero()
 	if startPoint == "" {
-		commit = cmp.Or(commit, s.workingCopy.SharedBase)
+		commit = cmp.Or(commit, s.repo.SharedBase)
 	}
 	if commit.IsZero() {
 		return scope, refuse(CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
 	}
-	if _, err := s.push(ctx, workcopy.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
+	if _, err := s.push(ctx, gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
 		return scope, err
 	}
 	if isLocalBranch {
-		reportRecordFailure(s.reporter, s.workingCopy.RecordPush(ctx, scope.Trunk, commit))
+		reportRecordFailure(s.reporter, gittransfer.RecordPush(ctx, s.repo, scope.Trunk, commit))
 		return scope, nil
 	}
 	return scope, s.fetchCommits(ctx, []string{scope.Trunk}, nil)

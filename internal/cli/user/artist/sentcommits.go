@@ -6,15 +6,16 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
 // landRecordedCommit is landCommit with a record that precedes the push, so that a
 // lost reply or a crash cannot hide from findDroppedSubmit that the commit has landed.
-func (s *Session) landRecordedCommit(ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions) (oid.ID, error) {
+func (s *Session) landRecordedCommit(ctx context.Context, branch api.Branch, request gittransfer.PushRequest, options SubmitOptions) (oid.ID, error) {
 	if err := s.store.AddSentCommit(branch.Name, request.Commit); err != nil {
 		return oid.Zero, err
 	}
@@ -43,7 +44,7 @@ func (s *Session) findDroppedSubmit(ctx context.Context, branch api.Branch, isCu
 				return oid.Zero, oid.Zero, err
 			}
 		}
-		if hasLanded, err := s.workingCopy.IsAncestor(ctx, sent, tip); hasLanded || err != nil {
+		if hasLanded, err := s.repo.IsAncestor(ctx, sent, tip); hasLanded || err != nil {
 			return sent, tip, err
 		}
 	}
@@ -53,19 +54,19 @@ func (s *Session) findDroppedSubmit(ctx context.Context, branch api.Branch, isCu
 // isInLocalBranch reports whether sent is an ancestor of HEAD or of submitted, which is HEAD without its withheld carries.
 // It starts no process if s.base is sent, or the merge that landed it.
 func (s *Session) isInLocalBranch(ctx context.Context, sent, submitted oid.ID) (bool, error) {
-	if base, err := s.workingCopy.ReadCommit(s.base); err == nil && (sent == s.base || slices.Contains(base.Parents, sent)) {
+	if base, err := s.repo.ReadCommit(s.base); err == nil && (sent == s.base || slices.Contains(base.Parents, sent)) {
 		return true, nil
 	}
-	if isAncestor, err := s.workingCopy.IsAncestor(ctx, sent, submitted); isAncestor || err != nil || submitted == s.workingCopy.Head {
+	if isAncestor, err := s.repo.IsAncestor(ctx, sent, submitted); isAncestor || err != nil || submitted == s.repo.Head {
 		return isAncestor, err
 	}
-	return s.workingCopy.IsAncestor(ctx, sent, s.workingCopy.Head)
+	return s.repo.IsAncestor(ctx, sent, s.repo.Head)
 }
 
 // recordStockSubmits makes each commit of report the last one that its local branch has landed, if it is the
 // tip of the local branch with the name of the server's. After a failure, the earlier record stays.
-func recordStockSubmits(ctx context.Context, workingCopy *workcopy.Copy, report remote.PushReport) {
-	store := lockview.NewStore(workingCopy.CommonDirectory)
+func recordStockSubmits(ctx context.Context, repo *gitrepo.Repository, report remote.PushReport) {
+	store := localstate.NewStore(repo.CommonDirectory)
 	for _, accepted := range report.Accepted {
 		branch, isBranch := strings.CutPrefix(accepted.Ref, api.BranchRefPrefix)
 		if !isBranch {
@@ -74,7 +75,7 @@ func recordStockSubmits(ctx context.Context, workingCopy *workcopy.Copy, report 
 		if !isBranch || accepted.Source == "" {
 			continue
 		}
-		if tip, _ := workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch); tip.String() == accepted.Source {
+		if tip, _ := repo.ResolveCommit(ctx, api.BranchRefPrefix+branch); tip.String() == accepted.Source {
 			_ = store.SetLandedCommit(branch, tip)
 		}
 	}

@@ -16,8 +16,11 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/gitcli"
 )
 
@@ -70,12 +73,12 @@ type SetupResult struct {
 
 // Setup configures the clone that contains directory. It can be repeated.
 func Setup(ctx context.Context, directory string, options SetupOptions, reporter Reporter) (SetupResult, error) {
-	workingCopy, origin, err := openClone(ctx, directory)
+	repo, origin, err := openClone(ctx, directory)
 	if err != nil {
 		return SetupResult{}, err
 	}
-	defer workingCopy.Close()
-	if err := refuseUnsupportedPushURL(origin, workingCopy.Remote); err != nil {
+	defer repo.Close()
+	if err := refuseUnsupportedPushURL(origin, repo.Remote); err != nil {
 		return SetupResult{}, err
 	}
 	credentials, err := signIn(ctx, origin, options)
@@ -91,27 +94,27 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	} else if err != nil {
 		return SetupResult{}, err
 	}
-	if err := origin.RecordOtherServers(ctx, workingCopy.Remote, credentials); err != nil {
+	if err := origin.RecordOtherServers(ctx, repo.Remote, credentials); err != nil {
 		return SetupResult{}, err
 	}
-	if workingCopy.Config.Get(remote.ReplicaKey) == "" {
-		if err := workingCopy.RecordEditsBeforeSetup(ctx); err != nil {
+	if repo.Config.Get(remote.ReplicaKey) == "" {
+		if err := snapshot.RecordEditsBeforeSetup(ctx, repo); err != nil {
 			return SetupResult{}, err
 		}
 	}
 	if len(origin.ListTransferAgentOverrides()) > 0 {
 		reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone turns " + remote.TransferAgentKey + " off for this server, which must store every LFS object."})
 	}
-	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
+	if err := configureClone(ctx, repo, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}
-	if err := installLFS(ctx, workingCopy.Git, options.isFirstUse && workingCopy.HasSkippingFilter(), reporter); err != nil {
+	if err := installLFS(ctx, repo.Git, options.isFirstUse && snapshot.HasSkippingFilter(repo), reporter); err != nil {
 		return SetupResult{}, err
 	}
-	if err := installPushHook(workingCopy, options); err != nil {
+	if err := installPushHook(repo, options); err != nil {
 		return SetupResult{}, err
 	}
-	if err := installIndexHook(ctx, workingCopy, reporter); err != nil {
+	if err := installIndexHook(ctx, repo, reporter); err != nil {
 		return SetupResult{}, err
 	}
 	s, err := openAs(ctx, directory, credentials, reporter)
@@ -122,7 +125,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := s.overrideForeignLFSURLs(ctx); err != nil {
 		return SetupResult{}, err
 	}
-	if err := updateUploadCheck(ctx, workingCopy); err != nil {
+	if err := updateUploadCheck(ctx, repo); err != nil {
 		return SetupResult{}, err
 	}
 	// The view is for use offline. An empty repository has none.
@@ -133,7 +136,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		err = nil
 	}
 	s.RecordIndex(ctx)
-	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
+	return SetupResult{Directory: repo.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
 }
 
 // refuseUnsupportedPushURL refuses a remote with a further push URL that is not HTTP. Git gives all to one remote helper.
@@ -189,12 +192,12 @@ func tryCredentials(ctx context.Context, origin *remote.Remote, given remote.Cre
 	return credentials, server, err
 }
 
-func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, user string) error {
+func configureClone(ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, user string) error {
 	program, err := findProgram()
 	if err != nil {
 		return err
 	}
-	remoteKey := "remote." + workingCopy.Remote
+	remoteKey := "remote." + repo.Remote
 	values := map[string][]string{
 		remote.UserKey:     {user},
 		remote.ReplicaKey:  origin.ReplicaURLs,
@@ -204,15 +207,15 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
 		remoteKey + ".vcs":                  {remote.HelperName},
 	}
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
+	for _, setting := range append(listMissingIdentity(repo.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
 	// Only version 2 has stale marks. It is Git's default, unless the user's configuration says otherwise.
-	if workingCopy.Config.Get("protocol.version") != "" {
+	if repo.Config.Get("protocol.version") != "" {
 		values["protocol.version"] = []string{"2"}
 	}
-	if workingCopy.Config.Get(workcopy.LongPathsKey) == "" {
-		values[workcopy.LongPathsKey] = []string{"true"}
+	if repo.Config.Get(gitrepo.LongPathsKey) == "" {
+		values[gitrepo.LongPathsKey] = []string{"true"}
 	}
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}
@@ -220,27 +223,27 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	for _, key := range origin.ListTransferAgentOverrides() {
 		values[key] = []string{""}
 	}
-	if err := origin.WidenRefspecs(ctx, workingCopy.Remote); err != nil {
+	if err := origin.WidenRefspecs(ctx, repo.Remote); err != nil {
 		return err
 	}
 	if err := origin.InstallOwnHelper(ctx, program); err != nil {
 		return err
 	}
-	if err := origin.RemoveURLCredentials(ctx, workingCopy.Remote); err != nil {
+	if err := origin.RemoveURLCredentials(ctx, repo.Remote); err != nil {
 		return err
 	}
-	if err := origin.RedirectLFS(ctx, workingCopy.Remote, origin.ReplicaURLs[0]); err != nil {
+	if err := origin.RedirectLFS(ctx, repo.Remote, origin.ReplicaURLs[0]); err != nil {
 		return err
 	}
-	if err := workingCopy.AddLocalAttribute(lockableMacro); err != nil {
+	if err := rewrite.AddLocalAttribute(repo, lockableMacro); err != nil {
 		return err
 	}
 	// The alias sorts first, so an interrupted setup never leaves a remote without its helper.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if slices.Equal(workingCopy.Config.GetAll(key), values[key]) {
+		if slices.Equal(repo.Config.GetAll(key), values[key]) {
 			continue
 		}
-		if err := workingCopy.Git.WriteConfig(ctx, key, values[key]...); err != nil {
+		if err := repo.Git.WriteConfig(ctx, key, values[key]...); err != nil {
 			return err
 		}
 	}
@@ -274,7 +277,7 @@ func installLFS(ctx context.Context, git gitcli.Runner, skipsSmudge bool, report
 	return err
 }
 
-func installPushHook(workingCopy *workcopy.Copy, options SetupOptions) error {
+func installPushHook(repo *gitrepo.Repository, options SetupOptions) error {
 	if !options.ReplacesPushHook {
 		return nil
 	}
@@ -282,7 +285,7 @@ func installPushHook(workingCopy *workcopy.Copy, options SetupOptions) error {
 	if err != nil {
 		return err
 	}
-	return workingCopy.InstallPushHook(program)
+	return gittransfer.InstallPushHook(repo, program)
 }
 
 // findProgram returns this program as a shell word. It is an absolute path,

@@ -10,10 +10,10 @@ import (
 	"causal.example/causal/internal/chain/explain"
 )
 
-// mayRewindTrackingRef is workcopy.Copy.MayRewind. A stale tip may only lack the commit of the remote-tracking
+// mayRewindTrackingRef is gitrepo.Repository.MayRewind. A stale tip may only lack the commit of the remote-tracking
 // ref if the replica has recorded the forced update that removed it, after this clone's last push to branch.
 func (s *Session) mayRewindTrackingRef(ctx context.Context, branch string) (bool, error) {
-	tip, tipError := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch))
+	tip, tipError := s.repo.ResolveCommit(ctx, s.repo.GetTrackingRef(branch))
 	record, recordError := s.store.ReadPushRecord()
 	if err := cmp.Or(tipError, recordError); err != nil || tip.IsZero() {
 		return true, err

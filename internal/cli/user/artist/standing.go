@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -29,7 +31,7 @@ type assessedFile struct {
 	status api.FileStatus
 	standing
 	// base and committed are the file's entries in the base revision and in HEAD.
-	base, committed workcopy.File
+	base, committed gitrepo.File
 }
 
 // assumeEdit sets the standing of a change that is an edit on top of the base revision.
@@ -46,20 +48,20 @@ func (f *assessedFile) assumeEdit() {
 // lack the head, and if one of them is deleted, all new ones, which may be its destinations.
 func (s *Session) readUncommitted(
 	ctx context.Context, files []*assessedFile, changes localFiles,
-) ([]workcopy.File, error) {
+) ([]gitrepo.File, error) {
 	selected := localFiles{}
 	for _, file := range files {
 		if file.change == ChangeUncommitted && file.status.IsBaseBehind && !file.isUnmerged {
 			selected.add(file.path)
 		}
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, selected.listPaths(), false)
-	if err != nil || !slices.ContainsFunc(working, workcopy.File.IsAbsent) {
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, selected.listPaths(), false)
+	if err != nil || !slices.ContainsFunc(working, gitrepo.File.IsAbsent) {
 		return working, err
 	}
 	var createdPaths []string
 	for key, change := range changes {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, change.path)
 		if err != nil {
 			return nil, err
 		}
@@ -67,8 +69,8 @@ func (s *Session) readUncommitted(
 			createdPaths = append(createdPaths, change.path)
 		}
 	}
-	created, err := s.workingCopy.ReadWorkingFiles(ctx, createdPaths, false)
-	return append(working, slices.DeleteFunc(created, workcopy.File.IsAbsent)...), err
+	created, err := snapshot.ReadWorkingFiles(ctx, s.repo, createdPaths, false)
+	return append(working, slices.DeleteFunc(created, gitrepo.File.IsAbsent)...), err
 }
 
 // findInterruptedUpdates returns the paths of the files that are only missing on disk, and were not moved. That is
@@ -83,7 +85,7 @@ func (s *Session) findInterruptedUpdates(ctx context.Context, files []*assessedF
 	if len(isInterrupted) == 0 {
 		return isInterrupted, nil
 	}
-	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	moves, err := snapshot.ListUncommittedMoves(ctx, s.repo)
 	for _, path := range slices.Concat(moves...) {
 		delete(isInterrupted, path)
 	}
@@ -94,7 +96,7 @@ func (s *Session) findInterruptedUpdates(ctx context.Context, files []*assessedF
 // commits and the working tree. branch.Tip may be empty.
 func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*assessedFile, changes localFiles) error {
 	const headIndex, workingIndex, tipIndex = 0, 1, 2
-	head := s.workingCopy.Head
+	head := s.repo.Head
 	files = slices.DeleteFunc(
 		files, func(file *assessedFile) bool { return head == s.base && !file.status.IsBaseBehind },
 	)
@@ -107,7 +109,7 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 	}
 	query := positionQuery{scope: branch.Scope, commits: []oid.ID{head}, remoteCommit: branch.Tip}
 	query.paths = mapSlice(files, func(file *assessedFile) string { return file.path })
-	query.addVirtualCommit(working, slices.DeleteFunc([]oid.ID{head, s.workingCopy.GetMergeHead()}, oid.ID.IsZero)...)
+	query.addVirtualCommit(working, slices.DeleteFunc([]oid.ID{head, s.repo.GetMergeHead()}, oid.ID.IsZero)...)
 	chains, err := s.findPositions(ctx, query)
 	if err != nil {
 		return err
@@ -179,9 +181,9 @@ func (s *Session) placeOffline(ctx context.Context, files []*assessedFile, chang
 			content = file.committed.ID
 		}
 		headContent, _ := oid.Parse(file.status.Head.Content) // A delete gives zero.
-		hasHead, err := s.containsRevision(ctx, s.workingCopy.Head, file.status.Head.Revision)
+		hasHead, err := s.containsRevision(ctx, s.repo.Head, file.status.Head.Revision)
 		if err == nil && !hasHead && !headContent.IsZero() {
-			hasHead, err = s.workingCopy.HadContent(ctx, s.base, s.workingCopy.Head, file.path, headContent)
+			hasHead, err = history.HadContent(ctx, s.repo, s.base, s.repo.Head, file.path, headContent)
 		}
 		switch {
 		case err != nil:

@@ -6,7 +6,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -16,7 +17,7 @@ func (s *Session) findStashedEdits(ctx context.Context, locks []api.Lock) (locke
 	if len(locks) == 0 {
 		return edits, nil
 	}
-	stashes, err := s.workingCopy.ListStashes(ctx)
+	stashes, err := snapshot.ListStashes(ctx, s.repo)
 	if err != nil {
 		return nil, err
 	}
@@ -36,22 +37,22 @@ func (s *Session) findStashedEdits(ctx context.Context, locks []api.Lock) (locke
 // addStashedEdits leaves out an edit that was applied and committed, and one that
 // a later edit has superseded. Otherwise a forgotten entry would block every unlock.
 func (s *Session) addStashedEdits(
-	ctx context.Context, stash workcopy.Stash, locksByKey map[filekey.Key]api.Lock, edits lockedEdits,
+	ctx context.Context, stash snapshot.Stash, locksByKey map[filekey.Key]api.Lock, edits lockedEdits,
 ) error {
-	changes := slices.DeleteFunc(stash.Changes, func(change workcopy.Difference) bool {
+	changes := slices.DeleteFunc(stash.Changes, func(change gitrepo.Difference) bool {
 		_, isLocked := locksByKey[filekey.FromPath(change.New.Path)]
 		return !isLocked || change.Old.ID == change.New.ID
 	})
-	if len(changes) == 0 || s.workingCopy.Head.IsZero() {
+	if len(changes) == 0 || s.repo.Head.IsZero() {
 		return nil
 	}
-	isFromThisBranch, err := s.workingCopy.IsAncestor(ctx, stash.Parent, s.workingCopy.Head)
+	isFromThisBranch, err := s.repo.IsAncestor(ctx, stash.Parent, s.repo.Head)
 	if err != nil {
 		return err
 	}
 	for _, change := range changes {
 		lock := locksByKey[filekey.FromPath(change.New.Path)]
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, lock.Path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, lock.Path)
 		if err != nil {
 			return err
 		}

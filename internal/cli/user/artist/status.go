@@ -11,7 +11,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -45,10 +46,10 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := local.Wait(); err != nil {
 		return StatusResult{}, err
 	}
-	if networkError == nil && branch.Name != s.workingCopy.Branch && !s.workingCopy.TrackingTip.IsZero() {
+	if networkError == nil && branch.Name != s.repo.Branch && !s.repo.TrackingTip.IsZero() {
 		files, networkError = s.rescanNewBranch(ctx, files)
 	}
-	result := StatusResult{Branch: s.workingCopy.GetOperationBranch(), Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
+	result := StatusResult{Branch: s.repo.GetOperationBranch(), Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.
 		network.Go(func() error { return cmp.Or(s.rememberScope(branch), s.refreshViewQuickly(ctx, branch.Scope)) })
@@ -105,7 +106,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		return result, err
 	}
 	if len(arguments) == 0 {
-		if err := reportPlaceholders(ctx, s.workingCopy, s.reporter); err != nil {
+		if err := reportPlaceholders(ctx, s.repo, s.reporter); err != nil {
 			return result, err
 		}
 	}
@@ -120,7 +121,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 // markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
 func (s *Session) markReadOnlyFiles(reports []FileReport) {
 	for index := range reports {
-		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == "" && s.workingCopy.IsReadOnly(report.Path) {
+		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == "" && snapshot.IsReadOnly(s.repo, report.Path) {
 			report.IsSafeToEdit, report.Problem = false, cmp.Or(report.Problem, "The file is read-only.")
 			report.NextCommand = "git causal edit " + explain.QuotePaths(report.Path)
 		}
@@ -129,15 +130,15 @@ func (s *Session) markReadOnlyFiles(reports []FileReport) {
 
 // adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.
 func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult) error {
-	operation := s.workingCopy.GetOperationInProgress()
+	operation := s.repo.GetOperationInProgress()
 	if operation == "" {
 		return nil
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return err
 	}
-	isResolved := !slices.ContainsFunc(changes, workcopy.Change.IsUnmerged)
+	isResolved := !slices.ContainsFunc(changes, snapshot.Change.IsUnmerged)
 	abortCommand, err := s.formatAbortCommand(ctx)
 	if err != nil {
 		return err
@@ -148,7 +149,7 @@ func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult
 	}
 	for index := range result.Files {
 		file := &result.Files[index]
-		isPlainLock := file.State == StateUnlocked && file.Change != ChangeNone && s.workingCopy.Branch != ""
+		isPlainLock := file.State == StateUnlocked && file.Change != ChangeNone && s.repo.Branch != ""
 		switch {
 		case file.needsRescue && rebaseCure != "":
 			file.NextCommand = rebaseCure
@@ -178,7 +179,7 @@ func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult
 func (s *Session) reportDiverged(ctx context.Context) error {
 	refs, _, err := s.server.ListDiverged(ctx, s.credentials.GetAccountName())
 	for _, ref := range refs {
-		s.notifyInfo(explain.DescribeDiverged(ref, s.workingCopy.Remote))
+		s.notifyInfo(explain.DescribeDiverged(ref, s.repo.Remote))
 	}
 	return err
 }
@@ -199,14 +200,14 @@ func (s *Session) selectFiles(files localFiles, locks []api.Lock, scope string, 
 			files.add(selector.Path)
 		}
 	}
-	matcher := workcopy.NewMatcher(selectors)
+	matcher := pathspec.NewMatcher(selectors)
 	maps.DeleteFunc(files, func(_ filekey.Key, file localFile) bool { return !matcher.Match(file.path) })
 	return files, err
 }
 
 func (s *Session) getOfflineStatus(ctx context.Context, files localFiles, arguments []string) (StatusResult, error) {
 	view, err := s.readLocalView(ctx, "")
-	result := StatusResult{Branch: s.workingCopy.Branch, Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, true)}
+	result := StatusResult{Branch: s.repo.Branch, Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, true)}
 	if err != nil {
 		return result, err
 	}

@@ -12,7 +12,10 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -59,14 +62,14 @@ type SubmitResult struct {
 // except those that still have uncommitted changes.
 func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
 	result := SubmitResult{
-		Branch: s.workingCopy.Branch, Deleted: []string{}, Added: []string{},
+		Branch: s.repo.Branch, Deleted: []string{}, Added: []string{},
 		Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{},
 	}
 	defer s.early.discard()
 	// connect reports an unreadable ledger, after the commit.
-	if ledger, err := s.store.ReadLedger(); err == nil && s.workingCopy.Branch != "" {
+	if ledger, err := s.store.ReadLedger(); err == nil && s.repo.Branch != "" {
 		s.early.startOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, s.readLFSLocks()})
-		s.early.startBranch(ctx, s.workingCopy.Branch)
+		s.early.startBranch(ctx, s.repo.Branch)
 	}
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
@@ -128,7 +131,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 // findUnsubmittedWork plans the submission of the commits after SharedBase, and sets s.base to that.
 func (s *Session) findUnsubmittedWork(ctx context.Context, branch api.Branch, options SubmitOptions) (submission, error) {
 	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
-	s.base = s.workingCopy.SharedBase
+	s.base = s.repo.SharedBase
 	local, err := s.readLocalCarries(ctx, branch)
 	if err == nil {
 		local, err = s.splitAmendedCarries(ctx, local)
@@ -146,8 +149,8 @@ func (s *Session) findUnsubmittedWork(ctx context.Context, branch api.Branch, op
 // verifyEmptySubmission plans again if the server's branch lacks s.base. The remote-tracking
 // ref does not prove that it has s.base, since it can name a provisional push.
 func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, options SubmitOptions, isCutOff bool) (submission, error) {
-	branch, workingCopy := empty.local.branch, s.workingCopy
-	if s.base.IsZero() || branch.Tip == "" || workingCopy.TrackingTip.IsZero() || branch.Tip == workingCopy.TrackingTip.String() {
+	branch, repo := empty.local.branch, s.repo
+	if s.base.IsZero() || branch.Tip == "" || repo.TrackingTip.IsZero() || branch.Tip == repo.TrackingTip.String() {
 		return empty, nil
 	}
 	if !isCutOff {
@@ -163,10 +166,10 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 		if _, err := s.fetchBranch(ctx, branch); err != nil {
 			return empty, explainOfflineSubmit(err, options)
 		}
-		if _, err := workingCopy.FindBaseRevision(ctx); err != nil {
+		if _, err := history.FindBaseRevision(ctx, repo); err != nil {
 			return empty, err
 		}
-		if workingCopy.SharedBase != s.base {
+		if repo.SharedBase != s.base {
 			return s.findUnsubmittedWork(ctx, branch, options)
 		}
 	}
@@ -181,12 +184,12 @@ func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) e
 	if err != nil {
 		return err
 	}
-	if _, err := s.workingCopy.ReadCommit(committedTip); err != nil {
+	if _, err := s.repo.ReadCommit(committedTip); err != nil {
 		if err := s.fetchCommits(ctx, nil, []oid.ID{committedTip}); err != nil {
 			return err
 		}
 	}
-	if isCommitted, err := s.workingCopy.IsAncestor(ctx, s.base, committedTip); isCommitted || err != nil {
+	if isCommitted, err := s.repo.IsAncestor(ctx, s.base, committedTip); isCommitted || err != nil {
 		return err
 	}
 	unconfirmed, err := s.findUnconfirmedCommit(ctx, branch.Name, committedTip)
@@ -218,17 +221,17 @@ func (s *Session) pushSubmission(
 	if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
 		return oid.Zero, explainOfflineSubmit(err, options)
 	}
-	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
+	if err := s.refuseUnseenEdits(ctx, options, nil, s.repo.Head); err != nil {
 		return oid.Zero, err
 	}
 	if err := s.refuseUnpushedSubmodules(ctx, submitted.commit, options); err != nil {
 		return oid.Zero, err
 	}
 	// A wider cone would hide the unseen edits.
-	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
+	if err := checkout.KeepNewDirectories(ctx, s.repo, s.base, added); err != nil {
 		return oid.Zero, err
 	}
-	_ = s.workingCopy.KeepRespelledDirectories(ctx, s.base, submitted.commit) // After an error, "git causal download" can add them.
+	_ = checkout.KeepRespelledDirectories(ctx, s.repo, s.base, submitted.commit) // After an error, "git causal download" can add them.
 	if err := s.refuseUncommittedReplacements(ctx, submitted.local, options); err != nil {
 		return oid.Zero, err
 	}
@@ -258,11 +261,11 @@ func (s *Session) registerBranchForSubmit(ctx context.Context) (api.Branch, erro
 	branch, err := s.registerBranch(ctx)
 	if api.GetCode(err) == api.CodeNoQuorum {
 		s.parentScope, err = s.findParentScope(ctx)
-		return api.Branch{Name: s.workingCopy.Branch}, err
+		return api.Branch{Name: s.repo.Branch}, err
 	}
 	// The first branch of a repository or of a scope can only be created by a push.
 	if code := api.GetCode(err); code == api.CodeUnknownBranch || (code == api.CodeInvalid && s.base.IsZero()) {
-		return api.Branch{Name: s.workingCopy.Branch}, nil
+		return api.Branch{Name: s.repo.Branch}, nil
 	}
 	return branch, err
 }
@@ -273,12 +276,12 @@ func (s *Session) listDeletesAndCreates(ctx context.Context, commit oid.ID) (del
 	if s.base.IsZero() {
 		return deleted, added, nil
 	}
-	differences, err := s.workingCopy.Diff(ctx, s.base, commit)
+	differences, err := s.repo.Diff(ctx, s.base, commit)
 	for _, difference := range differences {
 		if !difference.Old.IsAbsent() && !difference.New.IsAbsent() {
 			continue
 		}
-		switch versions, err := s.workingCopy.LookUpVersions(difference.New.Path, s.base, commit); {
+		switch versions, err := s.repo.LookUpVersions(difference.New.Path, s.base, commit); {
 		case err != nil:
 			return nil, nil, err
 		case versions[1].IsAbsent():
@@ -302,7 +305,7 @@ func explainOfflineSubmit(err error, options SubmitOptions) error {
 // of other paths. If the branch has changed the same text file, landCommit merges it here. It does so too
 // if only the server's merge is refused, since the server combines trees without their chains.
 func (s *Session) landCommit(
-	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
+	ctx context.Context, branch api.Branch, request gittransfer.PushRequest, options SubmitOptions,
 ) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
@@ -363,7 +366,7 @@ func addRetryOptions(err error, options SubmitOptions) {
 
 // isMergeConflict reports a conflict that a merge resolves, as opposed to one with an edit that cannot land.
 func isMergeConflict(err error) bool {
-	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+	conflict, isConflict := errors.AsType[*rewrite.ConflictError](err)
 	return isConflict && len(conflict.StalePaths) == 0
 }
 
@@ -394,7 +397,7 @@ func (s *Session) listUnpushableFiles(ctx context.Context, submitted submission,
 	}
 	// The server's text is complete without these facts.
 	reports, _ := s.assessSubmission(ctx, submitted)
-	isUnpushed, _ := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	isUnpushed, _ := s.findUnpushedFiles(ctx, s.repo.Branch)
 	var paths []string
 	hasUnpushableEdit := false
 	for _, report := range reports {
@@ -443,7 +446,7 @@ func (s *Session) followSubmit(
 		background.Go(func() { _ = s.dropPrivateBranch(ctx) }) // After a failure, a later command repeats it.
 	}
 	err = s.moveBranchOnto(ctx, target, revision)
-	if isObstructed(err) && submitted.commit != s.workingCopy.Head && submitted.commit != revision {
+	if isObstructed(err) && submitted.commit != s.repo.Head && submitted.commit != revision {
 		// The submit has landed a copy without the withheld carries. A later submit would refuse the originals.
 		if copied, _, err := s.carryWithheldFiles(ctx, submitted, submitted.commit); err == nil {
 			_ = s.moveBranchOnto(ctx, copied, submitted.commit) // The first error is reported below.
@@ -457,7 +460,7 @@ func (s *Session) followSubmit(
 		s.notifyInfo("The working copy was not updated, because it has unresolved conflicts.")
 		return nil
 	}
-	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
 		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
 			summarizePaths(blocked.Paths) + ".")
 		return nil

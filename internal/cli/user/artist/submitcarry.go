@@ -8,7 +8,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -34,12 +36,12 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	if err != nil {
 		return result, err
 	}
-	isNamed := workcopy.NewMatcher(selectors).Match
+	isNamed := pathspec.NewMatcher(selectors).Match
 	moved, err := s.listMovedDeletes(ctx, local)
 	if err != nil {
 		return result, err
 	}
-	isMoved := workcopy.MatchFiles(moved)
+	isMoved := pathspec.MatchFiles(moved)
 	isSubmitted := func(key filekey.Key) bool {
 		isSelected := isNamed(local.Files[key].Path) || (len(selectors) == 0 && local.isHeld[key])
 		return local.IsEdited[key] || isMoved(string(key)) || (options.Land && isSelected)
@@ -76,7 +78,7 @@ func (s *Session) findRepeatedDeletes(ctx context.Context, submitted submission)
 		if !file.IsAbsent() || file.IsMergeable {
 			continue
 		}
-		versions, err := s.workingCopy.LookUpVersions(file.Path, s.base, submitted.commit)
+		versions, err := s.repo.LookUpVersions(file.Path, s.base, submitted.commit)
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +89,7 @@ func (s *Session) findRepeatedDeletes(ctx context.Context, submitted submission)
 		if err != nil {
 			return nil, err
 		}
-		hasLink, err := s.workingCopy.IsAncestor(ctx, revision, submitted.commit)
+		hasLink, err := s.repo.IsAncestor(ctx, revision, submitted.commit)
 		if err != nil {
 			return nil, err
 		}
@@ -105,11 +107,11 @@ func (s *Session) listMovedDeletes(ctx context.Context, local localCarries) ([]s
 	if len(local.ListFiles(isDeleted)) == 0 {
 		return nil, nil
 	}
-	differences, err := s.workingCopy.Diff(ctx, s.base, local.Tip)
+	differences, err := s.repo.Diff(ctx, s.base, local.Tip)
 	if err != nil {
 		return nil, err
 	}
-	moves, err := s.workingCopy.ListMoves(ctx, differences)
+	moves, err := snapshot.ListMoves(ctx, s.repo, differences)
 	return moves.ListConnected(func(path string) bool { return local.Files[filekey.FromPath(path)].Path == "" }), err
 }
 
@@ -148,7 +150,7 @@ func (s *Session) refuseUncommittedReplacements(ctx context.Context, local local
 	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
-	options.Message, options.Paths = "Describe the change", mapSlice(selected.listPaths(), s.workingCopy.GetRelativePath)
+	options.Message, options.Paths = "Describe the change", mapSlice(selected.listPaths(), s.repo.GetRelativePath)
 	return refuse(CodeLocalEdits,
 		"Nothing was pushed, because your change to "+describePaths(paths)+" is not committed.",
 		"Without it, the version taken from another branch would replace your earlier edit.",
@@ -161,8 +163,8 @@ func (u submission) listPublishedFiles() []carry.File {
 }
 
 // buildPushRequest leaves to the server only the report of work that came by a merge or a squash.
-func (u submission) buildPushRequest(options []string) workcopy.PushRequest {
-	request := workcopy.PushRequest{Commit: u.commit, Options: options}
+func (u submission) buildPushRequest(options []string) gittransfer.PushRequest {
+	request := gittransfer.PushRequest{Commit: u.commit, Options: options}
 	for _, source := range groupCarriedFiles(u.listPublishedFiles()).listSources() {
 		prefix := api.FormatPublishedPrefix(source.author, source.branch)
 		request.ReportedPrefixes = append(request.ReportedPrefixes, prefix)
@@ -194,7 +196,7 @@ func (s *Session) carryWithheldFiles(
 	if err != nil || len(files) == 0 {
 		return revision, nil, err
 	}
-	commit, err := carry.NewStore(s.workingCopy).Create(ctx, revision, files)
+	commit, err := carry.NewStore(s.repo).Create(ctx, revision, files)
 	return commit, files, err
 }
 
@@ -241,9 +243,9 @@ func (s *Session) rebaseCarriedFiles(
 		if owner, _ := filekey.GetSidecarOwner(file.GetKey()); isSuperseded[file.GetKey()] || isSuperseded[owner] {
 			continue
 		}
-		current, err := s.workingCopy.LookUpFile(revision, file.Path)
+		current, err := s.repo.LookUpFile(revision, file.Path)
 		if err == nil && file.IsMergeable {
-			file.File, _, err = s.workingCopy.MergeFile(ctx, file.PreviousID, current, file.File)
+			file.File, _, err = s.repo.MergeFile(ctx, file.PreviousID, current, file.File)
 		}
 		if err != nil {
 			return nil, err
@@ -267,7 +269,7 @@ func (s *Session) findSupersededCarries(
 	chains, err := s.findPositions(ctx, query)
 	isSuperseded := map[filekey.Key]bool{}
 	for index, chain := range chains {
-		versions, err := s.workingCopy.LookUpVersions(files[index].Path, query.commits...)
+		versions, err := s.repo.LookUpVersions(files[index].Path, query.commits...)
 		if err != nil {
 			return nil, err
 		}
@@ -294,11 +296,11 @@ func (s *Session) finishEmptySubmit(ctx context.Context, plan submission) error 
 
 // readAmendedCarries returns the history of HEAD, including the carries that an amend has given a new message.
 func (s *Session) readAmendedCarries(ctx context.Context) (*carry.History, error) {
-	store, err := carry.NewStore(s.workingCopy).FollowAmends(ctx)
+	store, err := carry.NewStore(s.repo).FollowAmends(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return store.ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+	return store.ReadHistory(ctx, s.repo.Head, s.repo.SharedBase)
 }
 
 // splitAmendedCarries gives each edit that was amended into a carry of local its own commit, and returns the new carries.
@@ -321,7 +323,7 @@ func (s *Session) splitAmendedCarries(ctx context.Context, local localCarries) (
 	if err := s.moveBranch(ctx, tip); err != nil {
 		return local, err
 	}
-	s.base = s.workingCopy.SharedBase
+	s.base = s.repo.SharedBase
 	return s.readLocalCarries(ctx, local.branch)
 }
 

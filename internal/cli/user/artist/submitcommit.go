@@ -11,7 +11,10 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -39,9 +42,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseIgnoredFiles(ctx, selectors); err != nil {
 		return err
 	}
-	filter, isOtherSpelling := newFilter(selectors), s.workingCopy.MatchOtherSpellings(selectors)
+	filter, isOtherSpelling := newFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
 	isSelected := func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) }
-	changes, err := s.workingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return err
 	}
@@ -63,7 +66,7 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseReplacedFiles(options, changes, isSelected); err != nil {
 		return err
 	}
-	selectedChanges := slices.DeleteFunc(slices.Clone(changes), func(change workcopy.Change) bool { return !isSelected(change.Path) })
+	selectedChanges := slices.DeleteFunc(slices.Clone(changes), func(change snapshot.Change) bool { return !isSelected(change.Path) })
 	if err := s.refuseUnseenEdits(ctx, options, mapSlice(selectedChanges, getChangedPath), oid.Zero); err != nil {
 		return err
 	}
@@ -73,17 +76,17 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {
 		return err
 	}
-	return explainObstruction(s.workingCopy.CommitChanges(ctx, changes, options.Message, isSelected))
+	return explainObstruction(checkout.CommitChanges(ctx, s.repo, changes, options.Message, isSelected))
 }
 
 // removeUnchosenFlaggedEdits removes the edits that the user has hidden from Git, unless the file is named or locked.
-func (s *Session) removeUnchosenFlaggedEdits(changes []workcopy.Change, selectors []workcopy.Selector) ([]workcopy.Change, error) {
-	if !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsFlagged }) {
+func (s *Session) removeUnchosenFlaggedEdits(changes []snapshot.Change, selectors []pathspec.Selector) ([]snapshot.Change, error) {
+	if !slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsFlagged }) {
 		return changes, nil
 	}
 	held, err := s.readHeldLocks()
 	isNamed, isHeld := s.matchNamedFiles(selectors), matchHeldPaths(held)
-	return slices.DeleteFunc(changes, func(change workcopy.Change) bool {
+	return slices.DeleteFunc(changes, func(change snapshot.Change) bool {
 		return change.IsFlagged && !isNamed(change.Path) && !isHeld(change.Path)
 	}), err
 }
@@ -91,12 +94,12 @@ func (s *Session) removeUnchosenFlaggedEdits(changes []workcopy.Change, selector
 // refuseHalfMove refuses paths that select one half of an uncommitted move. Alone,
 // the old path would remove the asset from the branch, and the new one would fork it.
 func (s *Session) refuseHalfMove(
-	ctx context.Context, options SubmitOptions, changes []workcopy.Change, isSelected func(path string) bool,
+	ctx context.Context, options SubmitOptions, changes []snapshot.Change, isSelected func(path string) bool,
 ) error {
-	if !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return !isSelected(change.Path) }) {
+	if !slices.ContainsFunc(changes, func(change snapshot.Change) bool { return !isSelected(change.Path) }) {
 		return nil
 	}
-	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	moves, err := snapshot.ListUncommittedMoves(ctx, s.repo)
 	if err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func (s *Session) refuseHalfMove(
 	if len(omitted) == 0 {
 		return nil
 	}
-	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.workingCopy.GetRelativePath))
+	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.repo.GetRelativePath))
 	return refuse(CodeLocalEdits,
 		"These paths have half of a move, without "+describePaths(omitted)+". Nothing was committed.",
 		"Submit both halves:  "+options.formatCommitCommand())
@@ -113,7 +116,7 @@ func (s *Session) refuseHalfMove(
 
 // refuseReplacedFiles refuses paths in a directory that has replaced a file whose delete is not selected.
 // No commit can have both.
-func (s *Session) refuseReplacedFiles(options SubmitOptions, changes []workcopy.Change, isSelected func(path string) bool) error {
+func (s *Session) refuseReplacedFiles(options SubmitOptions, changes []snapshot.Change, isSelected func(path string) bool) error {
 	isSelectedDirectory := map[string]bool{}
 	for _, change := range changes {
 		for directory := path.Dir(change.Path); directory != "." && isSelected(change.Path); directory = path.Dir(directory) {
@@ -126,7 +129,7 @@ func (s *Session) refuseReplacedFiles(options SubmitOptions, changes []workcopy.
 	if len(omitted) == 0 {
 		return nil
 	}
-	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.workingCopy.GetRelativePath))
+	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.repo.GetRelativePath))
 	return refuse(CodeLocalEdits,
 		"These paths need the delete of "+describePaths(omitted)+", which a directory has replaced. Nothing was committed.",
 		"Submit that with the whole directory:  "+options.formatCommitCommand())
@@ -146,7 +149,7 @@ func (o SubmitOptions) formatCommitCommand() string {
 
 // stageSubmodules stages the selected submodules that the user has updated.
 func (s *Session) stageSubmodules(ctx context.Context, isSelected func(path string) bool) error {
-	changes, err := s.workingCopy.ListSubmoduleChanges(ctx)
+	changes, err := snapshot.ListSubmoduleChanges(ctx, s.repo)
 	if err != nil {
 		return err
 	}
@@ -165,21 +168,21 @@ func (s *Session) stageSubmodules(ctx context.Context, isSelected func(path stri
 			"Update it:  git submodule update -- "+explain.QuotePathspecs(stale...),
 			"To submit its current commit on purpose, stage it with git add first.")
 	}
-	return s.workingCopy.StageFiles(ctx, updated)
+	return checkout.StageFiles(ctx, s.repo, updated)
 }
 
 // refuseUnmatched refuses a mistyped argument, which would leave a file out of
 // the commit. selectors are the parsed arguments.
-func (s *Session) refuseUnmatched(ctx context.Context, arguments []string, selectors []workcopy.Selector) error {
+func (s *Session) refuseUnmatched(ctx context.Context, arguments []string, selectors []pathspec.Selector) error {
 	scanChanges := sync.OnceValues(func() (localFiles, error) { return s.scanChanges(ctx) })
 	for index, selector := range selectors {
-		if selector.Kind == workcopy.KindFile || selector.Kind == workcopy.KindDirectory {
+		if selector.Kind == pathspec.KindFile || selector.Kind == pathspec.KindDirectory {
 			continue
 		}
 		files, err := scanChanges()
-		hasMatch := slices.ContainsFunc(files.listPaths(), workcopy.NewMatcher([]workcopy.Selector{selector}).Match)
+		hasMatch := slices.ContainsFunc(files.listPaths(), pathspec.NewMatcher([]pathspec.Selector{selector}).Match)
 		if err == nil && !hasMatch {
-			err = s.workingCopy.ExpandSelector(s.workingCopy.Head, selector, func(workcopy.File) error { hasMatch = true; return nil })
+			err = pathspec.ExpandSelector(s.repo, s.repo.Head, selector, func(gitrepo.File) error { hasMatch = true; return nil })
 		}
 		if err != nil {
 			return err

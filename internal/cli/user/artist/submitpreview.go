@@ -5,13 +5,13 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 )
 
 // planPlainSubmission returns what a submit without options would publish of the commits of HEAD.
 func (s *Session) planPlainSubmission(ctx context.Context, scope string) (submission, error) {
-	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope}, s.workingCopy.Head)
+	local, err := s.readCarries(ctx, api.Branch{Name: s.repo.Branch, Scope: scope}, s.repo.Head)
 	if err != nil {
 		return submission{}, err
 	}
@@ -28,21 +28,21 @@ func (s *Session) previewSubmit(ctx context.Context, scope string) ([]*api.Refus
 	if err != nil {
 		return nil, err
 	}
-	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, submitted.commit)
+	preview, err := s.previewPush(ctx, scope, s.repo.SharedBase, submitted.commit)
 	return preview.Refusals, err
 }
 
 // addRefusedCarries returns the paths for which a submit that withholds the unedited carries would fail, as after their
 // retract, and adds them to files. The base revision has the carries, so they are no local change.
 func (s *Session) addRefusedCarries(ctx context.Context, scope string, files localFiles) (paths []string, _ error) {
-	if s.base == s.workingCopy.SharedBase {
+	if s.base == s.repo.SharedBase {
 		return nil, nil
 	}
 	submitted, err := s.planPlainSubmission(ctx, scope)
 	if err != nil {
 		return nil, err
 	}
-	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, submitted.commit)
+	preview, err := s.previewPush(ctx, scope, s.repo.SharedBase, submitted.commit)
 	for _, refusal := range preview.Refusals {
 		paths = append(paths, api.DecodePath(refusal.Path))
 	}
@@ -60,7 +60,7 @@ func (s *Session) addRefusedCarries(ctx context.Context, scope string, files loc
 // markInseparableCarries corrects the reports of refusedPaths, a result of addRefusedCarries, that pass the check of
 // HEAD itself. A submit of an uncommitted edit publishes the file's carry.
 func markInseparableCarries(reports []FileReport, refusedPaths []string) {
-	isRefused := workcopy.MatchFiles(refusedPaths)
+	isRefused := pathspec.MatchFiles(refusedPaths)
 	for index := range reports {
 		if report := &reports[index]; report.IsSafeToPush && report.Change == ChangeUnpushed && isRefused(report.Path) {
 			report.IsSafeToPush, report.Problem = false, "Your commits depend on work that you took from another branch."

@@ -8,8 +8,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -67,7 +68,7 @@ func (s *Session) planRelease(
 			plan.locks = append(plan.locks, lock)
 		}
 	}
-	plan.isSaved = s.workingCopy.TrackSaves(mapSlice(expandLocks(plan.locks), getLockPath))
+	plan.isSaved = checkout.TrackSaves(s.repo, mapSlice(expandLocks(plan.locks), getLockPath))
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
 }
 
@@ -78,19 +79,19 @@ func (s *Session) keepEditedLocks(ctx context.Context, plan *releasePlan, planne
 		return nil
 	}
 	edited := localFiles{}
-	if err := edited.addUncommitted(ctx, s.workingCopy); err != nil {
+	if err := edited.addUncommitted(ctx, s.repo); err != nil {
 		return err
 	}
 	stashed, err := s.findStashedEdits(ctx, plan.locks)
 	if err != nil {
 		return err
 	}
-	tip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+s.workingCopy.Branch)
+	tip, err := s.repo.ResolveCommit(ctx, api.BranchRefPrefix+s.repo.Branch)
 	if err != nil {
 		return err
 	}
-	committedPaths, err := s.workingCopy.ListDifferentPaths(ctx, plannedHead, tip)
-	isCommitted := workcopy.MatchFiles(committedPaths)
+	committedPaths, err := s.repo.ListDifferentPaths(ctx, plannedHead, tip)
+	isCommitted := pathspec.MatchFiles(committedPaths)
 	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
 		isEdited := edited.hasUncommittedChange(lock) || stashed[lock.ID] != "" || slices.ContainsFunc(listLockedPaths(lock), isCommitted)
 		if isEdited {
@@ -130,7 +131,7 @@ func (s *Session) findPushedFiles(
 	if !slices.ContainsFunc(locks, func(lock api.Lock) bool { return changes.getChange(lock.Path) == ChangeNone }) {
 		return map[filekey.Key]bool{}, nil
 	}
-	return s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	return s.findUnpushedFiles(ctx, s.repo.Branch)
 }
 
 func (p releasePlan) listPushOptions(overwrites bool) []string {
@@ -168,7 +169,7 @@ func (s *Session) releasePlanned(ctx context.Context, plan releasePlan) error {
 	if !plan.isInPush || release.version == 0 || release.lockCount != uint64(len(plan.locks)) {
 		return s.releaseOwnLocks(ctx, plan.locks)
 	}
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
 		ledger.SeenVersion = release.version
 		for _, lock := range plan.locks {
 			delete(ledger.Held, lock.ID)
@@ -186,7 +187,7 @@ func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan rele
 	}
 	var err error
 	if !plan.isInPush {
-		err = s.keepEditedLocks(ctx, &plan, s.workingCopy.Head)
+		err = s.keepEditedLocks(ctx, &plan, s.repo.Head)
 	}
 	if err == nil {
 		err = s.releasePlanned(ctx, plan)
@@ -222,7 +223,7 @@ func (s *Session) relockSavedFiles(ctx context.Context, plan releasePlan, result
 		return nil
 	}
 	edited := localFiles{}
-	if err := edited.addUncommitted(ctx, s.workingCopy); err != nil {
+	if err := edited.addUncommitted(ctx, s.repo); err != nil {
 		return err
 	}
 	for _, released := range saved {

@@ -11,7 +11,11 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -67,7 +71,7 @@ func (s *Session) addPulledFiles(job *lockJob) error {
 
 // addDestinations extends the request to the new paths of the files that were moved.
 func (j *lockJob) addDestinations() {
-	isRequested := workcopy.MatchFiles(j.request.Paths)
+	isRequested := pathspec.MatchFiles(j.request.Paths)
 	for _, file := range j.behind {
 		if head := file.MissingLink; head != nil && head.MovedToCount == 1 && !isRequested(head.MovedTo[0]) {
 			j.request.Paths = append(j.request.Paths, head.MovedTo[0])
@@ -82,14 +86,14 @@ func (s *Session) removeVanishedPaths(job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	isNamed := workcopy.MatchFiles(mapSlice(selectors, func(selector workcopy.Selector) string { return selector.Path }))
+	isNamed := pathspec.MatchFiles(mapSlice(selectors, func(selector pathspec.Selector) string { return selector.Path }))
 	var vanished []string
 	for _, file := range job.behind {
 		if head := file.MissingLink; head != nil && head.Index == 0 && head.Content == "" && !isNamed(file.Path) {
 			vanished = append(vanished, file.Path)
 		}
 	}
-	job.request.Paths = slices.DeleteFunc(job.request.Paths, workcopy.MatchFiles(vanished))
+	job.request.Paths = slices.DeleteFunc(job.request.Paths, pathspec.MatchFiles(vanished))
 	return nil
 }
 
@@ -118,7 +122,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	tip = cmp.Or(tip, s.workingCopy.SharedBase)
+	tip = cmp.Or(tip, s.repo.SharedBase)
 	paths := local.listRetakenPaths(job)
 	choice := s.getRelatedChoice(job.options)
 	plan, err := s.planReplacingCarry(ctx, local, tip, paths, choice)
@@ -143,10 +147,10 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	isFirstSync := job.carriedScope == ""
 	job.carriedScope = branch.Scope
 	err = s.applyCarry(ctx, local, plan, ownCommits)
-	if isObstructed(err) && tip != s.workingCopy.SharedBase {
+	if isObstructed(err) && tip != s.repo.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
 		// Its further related files are on the branch's tip, which every submit lands on, so they need no choice.
-		partial, planError := s.planReplacingCarry(ctx, local, s.workingCopy.SharedBase, paths, choice)
+		partial, planError := s.planReplacingCarry(ctx, local, s.repo.SharedBase, paths, choice)
 		if planError != nil {
 			return planError
 		}
@@ -179,7 +183,7 @@ func (s *Session) hasUnplannedChange(plan carryPlan, tip oid.ID, behind []*api.R
 		if isPlanned[filekey.FromPath(file.Path)] {
 			continue
 		}
-		versions, err := s.workingCopy.LookUpVersions(file.Path, plan.parent, tip)
+		versions, err := s.repo.LookUpVersions(file.Path, plan.parent, tip)
 		if err != nil || versions[0].ID != versions[1].ID {
 			return true, err
 		}
@@ -219,7 +223,7 @@ func (l localCarries) listRetakenPaths(job *lockJob) []string {
 	for _, file := range job.behind {
 		paths = append(paths, file.Path)
 	}
-	isRequested := workcopy.MatchFiles(job.request.Paths)
+	isRequested := pathspec.MatchFiles(job.request.Paths)
 	for _, file := range l.ListFiles(func(filekey.Key) bool { return true }) {
 		if l.isHeld[file.GetKey()] || isRequested(file.Path) {
 			paths = append(paths, file.Path)
@@ -259,19 +263,19 @@ func (s *Session) refuseStrandedEdits(ctx context.Context, local localCarries, b
 // refuseDiscardingMerges refuses if an unpushed merge has a wrong version of a file in job.behind. The sync would
 // keep that version as the user's edit, and report that it took the head.
 func (s *Session) refuseDiscardingMerges(ctx context.Context, job *lockJob, scope string) error {
-	if s.workingCopy.Head == s.base || job.options.isForRestore {
+	if s.repo.Head == s.base || job.options.isForRestore {
 		return nil
 	}
 	repaired, err := s.repairBranch(ctx, mergeContext{scope: scope}, nil)
-	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		return nil // Later commits build on the merge, and the user needs the lock to submit them with --overwrite.
 	}
-	if err != nil || repaired.tip == s.workingCopy.Head {
+	if err != nil || repaired.tip == s.repo.Head {
 		return err
 	}
 	var paths []string
 	for _, file := range job.behind {
-		versions, err := s.workingCopy.LookUpVersions(file.Path, s.workingCopy.Head, repaired.tip)
+		versions, err := s.repo.LookUpVersions(file.Path, s.repo.Head, repaired.tip)
 		if err != nil {
 			return err
 		}
@@ -287,15 +291,15 @@ func (s *Session) refuseDiscardingMerges(ctx context.Context, job *lockJob, scop
 		"Correct the merge, and lock again:  git causal merge && "+job.options.formatCommand())
 }
 
-// refuseSupersededVersions returns a *workcopy.BlockedError for each uncommitted version of an older link, if the
+// refuseSupersededVersions returns a *checkout.BlockedError for each uncommitted version of an older link, if the
 // head has restored the content in HEAD. The update would not touch such a file, which would then undo the head.
 func (s *Session) refuseSupersededVersions(changes localFiles, reports []FileReport) error {
-	var blocked workcopy.BlockedError
+	var blocked checkout.BlockedError
 	for _, report := range reports {
 		if report.Change != ChangeUncommitted || report.MissingLink == nil {
 			continue
 		}
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, report.Path)
+		committed, err := s.repo.LookUpFile(s.repo.Head, report.Path)
 		if err != nil {
 			return err
 		}
@@ -348,7 +352,7 @@ func (s *Session) applyCarry(ctx context.Context, local localCarries, plan carry
 		return err
 	}
 	if len(files) == 0 {
-		if s.workingCopy.ReadPrivateBranch().LocalBranch != branch.Name {
+		if localstate.ReadPrivateBranch(s.repo).LocalBranch != branch.Name {
 			return nil
 		}
 		return s.dropPrivateBranch(ctx)
@@ -367,23 +371,23 @@ func (s *Session) integrateCarry(
 ) (target, integrated oid.ID, err error) {
 	target = parent
 	if len(files) > 0 {
-		target, err = carry.NewStore(s.workingCopy).Create(ctx, parent, files)
+		target, err = carry.NewStore(s.repo).Create(ctx, parent, files)
 		if err != nil {
 			return oid.Zero, oid.Zero, err
 		}
 	}
-	integrated, err = s.workingCopy.Integrate(ctx, ownCommits, target, s.listRewritable, s.newCarryResolver(ctx, local, target))
+	integrated, err = rewrite.Integrate(ctx, s.repo, ownCommits, target, s.listRewritable, s.newCarryResolver(ctx, local, target))
 	return target, integrated, err
 }
 
 // explainBlockedSync adds to explainObstruction the cases of mergeable files, and of deleted or moved ones.
 func (s *Session) explainBlockedSync(ctx context.Context, err error, options LockOptions) error {
-	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](err)
+	blocked, isBlocked := errors.AsType[*checkout.BlockedError](err)
 	if !isBlocked {
 		return explainObstruction(err)
 	}
 	if len(blocked.DeletedPaths) < len(blocked.Paths) {
-		isUnmergeable, findError := s.workingCopy.FindUnmergeable(ctx, blocked.Paths)
+		isUnmergeable, findError := snapshot.FindUnmergeable(ctx, s.repo, blocked.Paths)
 		if findError != nil || slices.ContainsFunc(blocked.Paths, func(path string) bool { return isUnmergeable[path] }) {
 			return explainObstruction(err)
 		}
@@ -410,7 +414,7 @@ func (s *Session) explainBlockedSync(ctx context.Context, err error, options Loc
 func (s *Session) listDeletedSidecars(ctx context.Context, owners []string) ([]string, error) {
 	var paths []string
 	for _, owner := range owners {
-		sidecars, err := s.workingCopy.ListSidecars(s.workingCopy.Head, owner)
+		sidecars, err := s.repo.ListSidecars(s.repo.Head, owner)
 		if err != nil {
 			return nil, err
 		}
@@ -418,7 +422,7 @@ func (s *Session) listDeletedSidecars(ctx context.Context, owners []string) ([]s
 			paths = append(paths, sidecar.Path)
 		}
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, slices.DeleteFunc(paths, workcopy.MatchFiles(owners)), false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, slices.DeleteFunc(paths, pathspec.MatchFiles(owners)), false)
 	var deleted []string
 	for _, file := range working {
 		if file.IsAbsent() {
@@ -437,7 +441,7 @@ func (s *Session) fetchRevisions(ctx context.Context, links []api.Link) (map[str
 			return nil, err
 		}
 	}
-	missing, err := s.workingCopy.ListMissingCommits(ctx, slices.Collect(maps.Values(revisions))...)
+	missing, err := s.repo.ListMissingCommits(ctx, slices.Collect(maps.Values(revisions))...)
 	if err != nil {
 		return nil, err
 	}

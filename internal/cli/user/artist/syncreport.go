@@ -7,7 +7,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -19,7 +21,7 @@ func (s *Session) reportDroppedCarries(local localCarries, plan carryPlan) error
 	}
 	var dropped []carry.File
 	for _, file := range local.ListFiles(func(key filekey.Key) bool { return !isTaken[key] }) {
-		versions, err := s.workingCopy.LookUpVersions(file.Path, local.Tip, s.workingCopy.Head)
+		versions, err := s.repo.LookUpVersions(file.Path, local.Tip, s.repo.Head)
 		if err != nil {
 			return err
 		}
@@ -34,14 +36,14 @@ func (s *Session) reportDroppedCarries(local localCarries, plan carryPlan) error
 // reportKeptVersions names the synced files whose heads the user's unpushed commits replace, as a rebased copy of a
 // retracted edit does, and removes them from job.result.Synced.
 func (s *Session) reportKeptVersions(ctx context.Context, job *lockJob) error {
-	if len(job.result.Synced) == 0 || s.workingCopy.Head == s.base {
+	if len(job.result.Synced) == 0 || s.repo.Head == s.base {
 		return nil
 	}
-	differences, err := s.workingCopy.Diff(ctx, s.base, s.workingCopy.Head)
+	differences, err := s.repo.Diff(ctx, s.base, s.repo.Head)
 	if err != nil {
 		return err
 	}
-	isSynced := workcopy.MatchFiles(job.result.Synced)
+	isSynced := pathspec.MatchFiles(job.result.Synced)
 	// The base revision has the head of each locked file.
 	isLocked := matchLockedPaths(job.result.Locks)
 	kept := localFiles{}
@@ -73,21 +75,21 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 	if job.previousTip.IsZero() {
 		return nil
 	}
-	differences, err := s.workingCopy.Diff(ctx, job.previousTip, s.workingCopy.Head)
+	differences, err := s.repo.Diff(ctx, job.previousTip, s.repo.Head)
 	if err != nil {
 		return err
 	}
-	isReplaced := workcopy.MatchFiles(replacedPaths[:min(len(replacedPaths), maxListedLocks)])
-	isLocked := workcopy.MatchFiles(job.request.Paths)
+	isReplaced := pathspec.MatchFiles(replacedPaths[:min(len(replacedPaths), maxListedLocks)])
+	isLocked := pathspec.MatchFiles(job.request.Paths)
 	// A move changes two paths, so most syncs need no request.
-	if !slices.ContainsFunc(differences, func(change workcopy.Difference) bool {
+	if !slices.ContainsFunc(differences, func(change gitrepo.Difference) bool {
 		return !change.New.IsAbsent() && !isLocked(change.New.Path)
 	}) {
 		return nil
 	}
 	reader := versionReader{session: s, scope: job.carriedScope, revision: job.previousTip}
 	for _, change := range differences {
-		if !isReplaced(change.New.Path) || !s.workingCopy.HasAsset(ctx, change.Old) {
+		if !isReplaced(change.New.Path) || !snapshot.HasAsset(ctx, s.repo, change.Old) {
 			continue
 		}
 		newPath, err := reader.findCurrentPath(ctx, change.Old, differences)
@@ -96,11 +98,11 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 		} else if err != nil {
 			return err
 		}
-		file, err := s.workingCopy.LookUpFile(s.workingCopy.Head, newPath)
+		file, err := s.repo.LookUpFile(s.repo.Head, newPath)
 		if err != nil {
 			return err
 		}
-		if newPath != change.Old.Path && !isLocked(newPath) && s.workingCopy.HasAsset(ctx, file) {
+		if newPath != change.Old.Path && !isLocked(newPath) && snapshot.HasAsset(ctx, s.repo, file) {
 			s.notifyInfo("The file that you had at " + explain.FormatName(change.New.Path) + " is now at " +
 				explain.FormatName(file.Path) + ". If it is open in your editor, close it without saving.")
 		}
@@ -111,7 +113,7 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPath
 // findCurrentPath returns the path to which a sync has moved the asset of version, a file of r.revision.
 // differences are those from r.revision to HEAD.
 func (r versionReader) findCurrentPath(
-	ctx context.Context, version workcopy.File, differences []workcopy.Difference,
+	ctx context.Context, version gitrepo.File, differences []gitrepo.Difference,
 ) (string, error) {
 	links, err := r.listLinks(ctx, version.Path)
 	if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Move != nil || link.Void }) {
@@ -136,8 +138,8 @@ func (r versionReader) findCurrentPath(
 		candidates = append(candidates, connected...)
 	}
 	for _, candidate := range candidates {
-		if slices.ContainsFunc(differences, func(change workcopy.Difference) bool {
-			return change.New.Path == candidate && r.session.workingCopy.HasAsset(ctx, change.New)
+		if slices.ContainsFunc(differences, func(change gitrepo.Difference) bool {
+			return change.New.Path == candidate && snapshot.HasAsset(ctx, r.session.repo, change.New)
 		}) {
 			return candidate, nil
 		}

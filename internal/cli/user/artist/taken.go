@@ -8,7 +8,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -32,13 +34,13 @@ type TakenFile struct {
 // listTakenFiles returns the carried files that arguments select, and the retracted edits and other users' unlanded
 // edits that any other change in status brings.
 func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, arguments []string) ([]TakenFile, error) {
-	local, err := s.readCarries(ctx, api.Branch{Name: status.Branch, Scope: status.Scope}, s.workingCopy.Head)
+	local, err := s.readCarries(ctx, api.Branch{Name: status.Branch, Scope: status.Scope}, s.repo.Head)
 	if err != nil {
 		return nil, err
 	}
 	local.changes = localFiles{}
 	if len(local.Files) > 0 {
-		if err := local.changes.addUncommitted(ctx, s.workingCopy); err != nil {
+		if err := local.changes.addUncommitted(ctx, s.repo); err != nil {
 			return nil, err
 		}
 	}
@@ -74,25 +76,25 @@ func newPublishedFile(path string, link api.Link) TakenFile {
 // listRepublishedFiles returns the files to which an unpushed commit or the working tree gives a retracted content.
 func (s *Session) listRepublishedFiles(ctx context.Context, reports []FileReport) ([]TakenFile, error) {
 	reports = slices.DeleteFunc(slices.Clone(reports), func(report FileReport) bool { return len(report.retractedLinks) == 0 })
-	if len(reports) == 0 || s.workingCopy.Head.IsZero() {
+	if len(reports) == 0 || s.repo.Head.IsZero() {
 		return nil, nil
 	}
-	commits, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head)
+	commits, err := history.ListUnpushed(ctx, s.repo, s.repo.Head)
 	if err != nil {
 		return nil, err
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(reports, func(report FileReport) string { return report.Path }), false)
+	working, err := snapshot.ReadWorkingFiles(ctx, s.repo, mapSlice(reports, func(report FileReport) string { return report.Path }), false)
 	if err != nil {
 		return nil, err
 	}
 	commits = slices.Insert(commits, 0, s.base)
 	var republished []TakenFile
 	for index, report := range reports {
-		versions, err := s.workingCopy.LookUpVersions(report.Path, commits...)
+		versions, err := s.repo.LookUpVersions(report.Path, commits...)
 		if err != nil {
 			return nil, err
 		}
-		contents := mapSlice(append(versions, working[index]), func(file workcopy.File) string { return formatID(getBlob(file)) })
+		contents := mapSlice(append(versions, working[index]), func(file gitrepo.File) string { return formatID(getBlob(file)) })
 		// The content at index 0 is that of the base revision, which is published already.
 		isRepublished := func(link api.Link) bool { return slices.Index(contents, link.Content) > 0 }
 		if linkIndex := slices.IndexFunc(report.retractedLinks, isRepublished); linkIndex >= 0 {

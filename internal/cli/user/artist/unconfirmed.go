@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,9 +15,9 @@ import (
 // branch has too, unless this clone has pushed it to branch. Any other one is only its pusher's, who learns if it diverges.
 func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
 	record, recordError := s.store.ReadPushRecord()
-	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
-	ownEmail, emailError := s.workingCopy.GetCommitterEmail(ctx)
-	otherTips, tipsError := s.workingCopy.ListTrackingTips(ctx)
+	keptRefs, keptError := history.ListKeptRefs(ctx, s.repo.Git)
+	ownEmail, emailError := history.GetCommitterEmail(ctx, s.repo)
+	otherTips, tipsError := s.repo.ListTrackingTips(ctx)
 	if err := cmp.Or(recordError, keptError, emailError, tipsError); err != nil {
 		return oid.Zero, err
 	}
@@ -29,13 +29,13 @@ func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, comm
 	}
 	// A cut-off replica can lack a push that a majority has accepted.
 	acceptedTip := record.FindLastUpdate(api.BranchRefPrefix + branch).NewTip
-	if _, err := s.workingCopy.ReadCommit(acceptedTip); err == nil {
+	if _, err := s.repo.ReadCommit(acceptedTip); err == nil {
 		pushedTips = append(pushedTips, acceptedTip)
 	}
 	delete(otherTips, branch)
 	confirmedTips := append(slices.Clone(pushedTips), committedTip)
-	commits, commitsError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, confirmedTips, -1)
-	exclusiveCommits, exclusiveError := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, slices.AppendSeq(confirmedTips, maps.Values(otherTips)), -1)
+	commits, commitsError := history.SummarizeCommits(ctx, s.repo, []oid.ID{s.base}, confirmedTips, -1)
+	exclusiveCommits, exclusiveError := history.SummarizeCommits(ctx, s.repo, []oid.ID{s.base}, slices.AppendSeq(confirmedTips, maps.Values(otherTips)), -1)
 	if err := cmp.Or(commitsError, exclusiveError); err != nil {
 		return oid.Zero, err
 	}

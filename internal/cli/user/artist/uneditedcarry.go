@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
 // removeUneditedCarries removes the unstaged changes of carried files that still have the carried content, unless selectors
 // name them. Git also reports a new mode or LFS filter as a change, and committing that would publish the carry.
-func (s *Session) removeUneditedCarries(ctx context.Context, changes []workcopy.Change, selectors []workcopy.Selector) ([]workcopy.Change, error) {
-	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+func (s *Session) removeUneditedCarries(ctx context.Context, changes []snapshot.Change, selectors []pathspec.Selector) ([]snapshot.Change, error) {
+	history, err := carry.NewStore(s.repo).ReadHistory(ctx, s.repo.Head, s.repo.SharedBase)
 	if err != nil || len(history.Files) == 0 {
 		return changes, err
 	}
@@ -27,10 +28,10 @@ func (s *Session) removeUneditedCarries(ctx context.Context, changes []workcopy.
 	if len(paths) == 0 {
 		return changes, nil
 	}
-	inventory, err := s.workingCopy.ReadInventory(ctx, paths, false)
+	inventory, err := snapshot.ReadInventory(ctx, s.repo, paths, false)
 	isUnedited := map[string]bool{}
 	for _, file := range inventory.Files {
 		isUnedited[file.Working.Path] = hasSameContent(file.Working, file.Committed)
 	}
-	return slices.DeleteFunc(changes, func(change workcopy.Change) bool { return isUnedited[change.Path] }), err
+	return slices.DeleteFunc(changes, func(change snapshot.Change) bool { return isUnedited[change.Path] }), err
 }

@@ -5,13 +5,13 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 )
 
 // reportUnknownLocks names those of the user's live locks that no reply to this working copy has granted.
 // The server keeps the lock of a failed request once it has listed it, so the user must hear of it.
-func (s *Session) reportUnknownLocks(locks []api.Lock, ledger lockview.Ledger) {
+func (s *Session) reportUnknownLocks(locks []api.Lock, ledger localstate.Ledger) {
 	unknown := slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool {
 		_, isHeld := ledger.Held[lock.ID]
 		_, isReleasing := ledger.Releasing[lock.ID]
@@ -28,7 +28,7 @@ func (s *Session) reportUnknownLocks(locks []api.Lock, ledger lockview.Ledger) {
 	var paths []string
 	for _, lock := range unknown {
 		if _, isKnown := lfsLocks[lock.ID]; !isKnown {
-			paths = append(paths, s.workingCopy.GetRelativePath(lock.Path))
+			paths = append(paths, s.repo.GetRelativePath(lock.Path))
 		}
 	}
 	if len(paths) > 0 {

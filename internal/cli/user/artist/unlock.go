@@ -11,8 +11,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -75,7 +75,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	}
 	if len(edits) > 0 && !options.Force {
 		paths := mapSlice(locks, getLockPath)
-		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
+		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(mapSlice(paths, s.repo.GetRelativePath)...)
 		return result, cmp.Or(s.refuseUnchosenPaths(ctx, paths, force), s.refuseLockedEdits(locks, edits))
 	}
 	if len(foreign) > 0 {
@@ -106,7 +106,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 // cancelLockRequests stops the user's earlier lock requests for the selected files that are not
 // in held, and adds the locks that they have taken meanwhile. For the others, the release stops them.
 func (s *Session) cancelLockRequests(
-	ctx context.Context, scope string, selectors []workcopy.Selector, held map[filekey.Key]api.Lock,
+	ctx context.Context, scope string, selectors []pathspec.Selector, held map[filekey.Key]api.Lock,
 ) error {
 	request := api.CancelRequest{Scope: scope}
 	isAll := len(selectors) == 0
@@ -128,13 +128,13 @@ func (s *Session) cancelLockRequests(
 	for _, lock := range reply.Locks {
 		held[filekey.FromPath(lock.Path)] = lock
 	}
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.SeenVersion = reply.Version })
+	return s.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.SeenVersion = reply.Version })
 }
 
 // selectLocksToRelease returns those of held that selectors match. The locks of
 // another working copy, whose edits cannot be seen from here, need both a path and isForced.
 func (s *Session) selectLocksToRelease(
-	held map[filekey.Key]api.Lock, selectors []workcopy.Selector, isForced bool,
+	held map[filekey.Key]api.Lock, selectors []pathspec.Selector, isForced bool,
 ) ([]api.Lock, error) {
 	var refusals []*api.Refusal
 	for _, selector := range selectors {
@@ -194,7 +194,7 @@ func (s *Session) listOwnLocks(ctx context.Context, freshness *Freshness) (scope
 
 // findForeignLocks returns the ids of other users' locks on the files that
 // selectors name. Without isForced, such a lock is a refusal.
-func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors []workcopy.Selector, held map[filekey.Key]api.Lock, wasOffline, isForced bool) ([]string, error) {
+func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors []pathspec.Selector, held map[filekey.Key]api.Lock, wasOffline, isForced bool) ([]string, error) {
 	// A directory that was moved or deleted is no longer known to be one.
 	isOwn := map[filekey.Key]bool{}
 	for key := range held {

@@ -9,6 +9,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -60,9 +62,9 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 	}
 	slices.Sort(branches)
 	branches = slices.Compact(branches)
-	branches = slices.DeleteFunc(branches, func(branch string) bool { return branch == s.workingCopy.Branch })
+	branches = slices.DeleteFunc(branches, func(branch string) bool { return branch == s.repo.Branch })
 	// The current branch is last, so that its advice replaces any other.
-	for _, branch := range append(branches, s.workingCopy.Branch) {
+	for _, branch := range append(branches, s.repo.Branch) {
 		if err := s.addBranchEdits(ctx, branch, recentTips[branch], locks, edits); err != nil {
 			return nil, err
 		}
@@ -73,7 +75,7 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 // listBranchesChangedUnder returns the tips of the local branches with unpushed commits, or committed to since the oldest of locks was taken.
 func (s *Session) listBranchesChangedUnder(ctx context.Context, locks []api.Lock) (map[string]oid.ID, error) {
 	oldest := slices.MinFunc(locks, func(left, right api.Lock) int { return left.LockedAt.Compare(right.LockedAt) })
-	return s.workingCopy.ListActiveBranches(ctx, oldest.LockedAt.Add(-clockTolerance))
+	return snapshot.ListActiveBranches(ctx, s.repo, oldest.LockedAt.Add(-clockTolerance))
 }
 
 // addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if listBranchesChangedUnder omits it.
@@ -89,7 +91,7 @@ func (s *Session) addBranchEdits(
 	}
 	// On an unrelated branch, an edit that has landed or has been superseded does not count.
 	canLand := map[string]bool{}
-	if branch != s.workingCopy.Branch && !recentTip.IsZero() && !s.base.IsZero() && !chain.IsRescueBranch(branch) {
+	if branch != s.repo.Branch && !recentTip.IsZero() && !s.base.IsZero() && !chain.IsRescueBranch(branch) {
 		branchEdits, err := s.listEditsOfBranch(ctx, s.base, branch, recentTip, locks)
 		if err != nil {
 			return err
@@ -101,7 +103,7 @@ func (s *Session) addBranchEdits(
 	// The asset is last, so that its advice replaces that of a sidecar. A submit of its path includes the sidecars.
 	for _, lock := range slices.Backward(expandLocks(locks)) {
 		command := unpushed.getCure(lock.Path)
-		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch || canLand[lock.Path])
+		isEdited := command != "" && (branch == lock.Branch || branch == s.repo.Branch || canLand[lock.Path])
 		if isEdited {
 			edits[lock.ID] = "Push them and release the lock:  " + command
 		}
@@ -115,14 +117,14 @@ func (s *Session) refuseLockedEdits(locks []api.Lock, edits lockedEdits) error {
 		if advice, isEdited := edits[lock.ID]; isEdited {
 			refusal := refuse(CodeLocalEdits,
 				explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
-				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(s.workingCopy.GetRelativePath(lock.Path)))
+				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(s.repo.GetRelativePath(lock.Path)))
 			refusal.Path = lock.Path
 			refusals = append(refusals, refusal)
 		}
 	}
 	combined := explain.CombineFiles(refusals, "Nothing was unlocked.")
 	if len(refusals) > explain.MaxListedFiles {
-		paths := mapSlice(refusals, func(refusal *api.Refusal) string { return s.workingCopy.GetRelativePath(refusal.Path) })
+		paths := mapSlice(refusals, func(refusal *api.Refusal) string { return s.repo.GetRelativePath(refusal.Path) })
 		combined.Message += "\nPush this branch's edits:  git causal submit -m \"Describe the change\" " + explain.QuotePaths(paths...) +
 			"\nOr release them all anyway:  git causal unlock --force " + explain.QuotePaths(paths...)
 	}
@@ -134,12 +136,12 @@ func (s *Session) findUnpushedEdits(ctx context.Context, branch string) (edits u
 	if edits.isCommitted, err = s.findUnpushedFiles(ctx, branch); err != nil {
 		return edits, err
 	}
-	if branch == s.workingCopy.Branch {
-		edits.submitCommand, edits.pathPrefix = "git causal submit", s.workingCopy.GetRelativePath("")
+	if branch == s.repo.Branch {
+		edits.submitCommand, edits.pathPrefix = "git causal submit", s.repo.GetRelativePath("")
 		edits.changes, err = s.scanChanges(ctx)
 		return edits, err
 	}
-	worktree, err := s.workingCopy.OpenWorktree(ctx, branch)
+	worktree, err := s.repo.OpenWorktree(ctx, branch)
 	if worktree == nil {
 		edits.submitCommand = "git switch " + explain.QuotePaths(branch) + " && git causal submit"
 		return edits, err
@@ -152,10 +154,10 @@ func (s *Session) findUnpushedEdits(ctx context.Context, branch string) (edits u
 // findUnpushedFiles returns the files that the unpushed commits of a local branch change.
 func (s *Session) findUnpushedFiles(ctx context.Context, branch string) (map[filekey.Key]bool, error) {
 	isUnpushed := map[filekey.Key]bool{}
-	if branch == "" || (branch == s.workingCopy.Branch && s.workingCopy.Head == s.base) {
+	if branch == "" || (branch == s.repo.Branch && s.repo.Head == s.base) {
 		return isUnpushed, nil
 	}
-	paths, err := s.workingCopy.ListUnpushedPaths(ctx, branch)
+	paths, err := history.ListUnpushedPaths(ctx, s.repo, branch)
 	for _, path := range paths {
 		isUnpushed[filekey.FromPath(path)] = true
 	}

@@ -9,7 +9,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/timing"
 )
 
@@ -74,20 +75,20 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 
 // followHead reads HEAD and the base revision again, because the user keeps working during a wait.
 func (s *Session) followHead(ctx context.Context, options LockOptions) error {
-	current, err := workcopy.Open(ctx, s.workingCopy.Root)
+	current, err := gitrepo.Open(ctx, s.repo.Root)
 	if err != nil {
 		return err
 	}
 	defer current.Close()
-	if current.Branch != s.workingCopy.Branch {
-		return refuse(CodeUsage, "The working copy left branch "+explain.FormatName(s.workingCopy.Branch)+" during the wait. Nothing was locked.",
+	if current.Branch != s.repo.Branch {
+		return refuse(CodeUsage, "The working copy left branch "+explain.FormatName(s.repo.Branch)+" during the wait. Nothing was locked.",
 			"Lock the files on the current branch:  "+options.formatCommand())
 	}
-	if err := s.requireBranch(ctx, options.formatCommand()); err != nil || current.Head == s.workingCopy.Head {
+	if err := s.requireBranch(ctx, options.formatCommand()); err != nil || current.Head == s.repo.Head {
 		return err
 	}
-	s.workingCopy.Head = current.Head
-	s.base, err = s.workingCopy.FindBaseRevision(ctx)
+	s.repo.Head = current.Head
+	s.base, err = history.FindBaseRevision(ctx, s.repo)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -16,12 +17,12 @@ import (
 // FollowAmends returns a store that also takes a commit for a carry if the current branch's reflog shows that
 // "git commit --amend" has made it from one. A new message removes the trailer. Use it only for SplitAmended and IsAmended.
 func (s Store) FollowAmends(ctx context.Context) (Store, error) {
-	workingCopy := s.workingCopy
-	if workingCopy.Branch == "" || workingCopy.ReadPrivateBranch().LocalBranch != workingCopy.Branch {
+	repo := s.repo
+	if repo.Branch == "" || localstate.ReadPrivateBranch(repo).LocalBranch != repo.Branch {
 		return s, nil
 	}
-	reflog, err := workingCopy.Git.Read(ctx, "log", "--walk-reflogs", "--ignore-missing", "--no-show-signature",
-		fmt.Sprint("--max-count=", maxWalkedCommits), "--format=%H %gs", api.BranchRefPrefix+workingCopy.Branch, "--")
+	reflog, err := repo.Git.Read(ctx, "log", "--walk-reflogs", "--ignore-missing", "--no-show-signature",
+		fmt.Sprint("--max-count=", maxWalkedCommits), "--format=%H %gs", api.BranchRefPrefix+repo.Branch, "--")
 	if err != nil {
 		return s, err
 	}
@@ -33,7 +34,7 @@ func (s Store) FollowAmends(ctx context.Context) (Store, error) {
 		if err != nil {
 			return s, err
 		}
-		commit, err := workingCopy.ReadCommit(id)
+		commit, err := repo.ReadCommit(id)
 		if err != nil {
 			return s, err
 		}
@@ -55,7 +56,7 @@ func (s Store) findIntactRecord(id oid.ID, commit *object.Commit) (string, error
 	}
 	recorded, err := s.readRecord(recordID)
 	for _, file := range recorded {
-		committed, err := s.workingCopy.LookUpFile(id, file.Path)
+		committed, err := s.repo.LookUpFile(id, file.Path)
 		if err != nil || (committed.ID != file.ID && committed.ID == file.PreviousID) {
 			return "", err
 		}
@@ -74,9 +75,9 @@ func (h *History) IsAmended(path, revision string) bool {
 // SplitAmended returns a copy of Tip, with the same tree, in which each edit that was amended into a carry
 // is a child of that carry. The server accepts an edit only above a commit that has the file's head.
 func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
-	workingCopy, copies := h.store.workingCopy, map[oid.ID]oid.ID{h.Tip: h.Tip}
+	repo, copies := h.store.repo, map[oid.ID]oid.ID{h.Tip: h.Tip}
 	for _, id := range h.commits {
-		original, err := workingCopy.ReadCommit(id)
+		original, err := repo.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -91,7 +92,7 @@ func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
 			err = h.store.insertCarry(ctx, id, &copied)
 		}
 		if err == nil && !slices.Equal(copied.Parents, original.Parents) {
-			copies[id], err = workingCopy.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
+			copies[id], err = repo.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
 		}
 		if err != nil {
 			return oid.Zero, err
@@ -111,7 +112,7 @@ func (s Store) insertCarry(ctx context.Context, id oid.ID, copied *object.Commit
 	var files []File
 	editedPath := ""
 	for _, file := range recorded {
-		versions, err := s.workingCopy.LookUpVersions(file.Path, id, copied.Parents[0])
+		versions, err := s.repo.LookUpVersions(file.Path, id, copied.Parents[0])
 		if err != nil {
 			return err
 		}

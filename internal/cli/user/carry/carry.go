@@ -29,7 +29,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/atomicfile"
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -37,7 +38,7 @@ import (
 
 const (
 	// linkTrailer names the revision of a link that a commit takes over.
-	linkTrailer = workcopy.CarryTrailer
+	linkTrailer = gitrepo.CarryTrailer
 	// recordTrailer names the record of a carry commit.
 	recordTrailer = api.SyncTrailer
 	// recordIDSize is the number of bytes of a record's hash that name it.
@@ -49,7 +50,7 @@ const (
 
 // File is the version of a file that a carry takes.
 type File struct {
-	workcopy.File
+	gitrepo.File
 	// PreviousID is the content that it replaced.
 	PreviousID oid.ID
 	// Revision, Author and Branch identify the edit. They are empty for an attributes file.
@@ -71,32 +72,32 @@ func (f File) GetKey() filekey.Key { return filekey.FromPath(f.Path) }
 
 // Store reads and writes the carries of one clone.
 type Store struct {
-	workingCopy *workcopy.Copy
+	repo *gitrepo.Repository
 	// amendedRecordIDs has the records of the commits that replaced a carry, and lack its trailer. See FollowAmends.
 	amendedRecordIDs map[oid.ID]string
 }
 
 // NewStore returns the store of the clone that workingCopy belongs to.
-func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy: workingCopy} }
+func NewStore(repo *gitrepo.Repository) Store { return Store{repo: repo} }
 
 // Create returns a child of parent that takes files and changes nothing else. It keeps the spelling of parent,
 // since another one would separate a file from its unchanged sidecars.
 func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID, error) {
 	files = slices.Clone(files)
-	entries := make([]workcopy.File, len(files))
+	entries := make([]gitrepo.File, len(files))
 	for index, file := range files {
-		path, err := s.workingCopy.RespellPath(parent, file.Path)
+		path, err := rewrite.RespellPath(s.repo, parent, file.Path)
 		if err != nil {
 			return oid.Zero, err
 		}
-		file.Path, file.LocalBranch = path, s.workingCopy.Branch
+		file.Path, file.LocalBranch = path, s.repo.Branch
 		entries[index], files[index] = file.File, file
 	}
-	tree, err := s.workingCopy.GetTreeID(parent)
+	tree, err := s.repo.GetTreeID(parent)
 	if err != nil {
 		return oid.Zero, err
 	}
-	tree, err = s.workingCopy.ReplaceFiles(ctx, tree, entries)
+	tree, err = s.repo.ReplaceFiles(ctx, tree, entries)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -104,7 +105,7 @@ func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID,
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.CreateCommit(ctx, tree, formatMessage(files, recordID), parent)
+	return s.repo.CreateCommit(ctx, tree, formatMessage(files, recordID), parent)
 }
 
 func formatMessage(files []File, recordID string) string {
@@ -145,7 +146,7 @@ func (s Store) findRecordID(id oid.ID, commit *object.Commit) string {
 }
 
 func (s Store) getDirectory() string {
-	return filepath.Join(s.workingCopy.CommonDirectory, "causal", "carries")
+	return filepath.Join(s.repo.CommonDirectory, "causal", "carries")
 }
 
 // writeRecord stores files under their hash, and deletes the expired records.

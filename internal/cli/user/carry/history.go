@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -59,7 +61,7 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 func (h *History) OmitAccepted(
 	ctx context.Context, listRewritable func(ctx context.Context, tip oid.ID) ([]oid.ID, error),
 ) (*History, error) {
-	_, hasPrivateCarry := h.filesByCommit[h.store.workingCopy.ReadPrivateBranch().Tip]
+	_, hasPrivateCarry := h.filesByCommit[localstate.ReadPrivateBranch(h.store.repo).Tip]
 	if hasPrivateCarry && len(h.filesByCommit) == 1 {
 		return h, nil
 	}
@@ -111,7 +113,7 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 func (h *History) hasUncarriedGroupEdit(key filekey.Key) (bool, error) {
 	for _, member := range filekey.ListGroupKeys(key) {
 		if _, isCarried := h.Files[member]; !isCarried {
-			if index, err := h.findLastEdit(File{File: workcopy.File{Path: string(member)}}); err != nil || index >= 0 {
+			if index, err := h.findLastEdit(File{File: gitrepo.File{Path: string(member)}}); err != nil || index >= 0 {
 				return index >= 0, err
 			}
 		}
@@ -125,18 +127,18 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 	if _, err := os.Stat(s.getDirectory()); errors.Is(err, fs.ErrNotExist) || base.IsZero() {
 		return nil, nil
 	}
-	private := s.workingCopy.ReadPrivateBranch()
+	private := localstate.ReadPrivateBranch(s.repo)
 	var line []oid.ID
 	for id := tip; len(line) < maxWalkedCommits; {
 		if id == base {
 			return nil, nil
 		}
 		line = append(line, id)
-		if id == private.Tip && private.Parent == base && tip == s.workingCopy.Head {
+		if id == private.Tip && private.Parent == base && tip == s.repo.Head {
 			slices.Reverse(line)
 			return line, nil
 		}
-		commit, err := s.workingCopy.ReadCommit(id)
+		commit, err := s.repo.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
@@ -145,8 +147,8 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 		}
 		id = commit.Parents[0]
 	}
-	unpushed, err := s.workingCopy.ListUnpushed(ctx, tip)
-	if err != nil || tip != s.workingCopy.Head {
+	unpushed, err := history.ListUnpushed(ctx, s.repo, tip)
+	if err != nil || tip != s.repo.Head {
 		return unpushed, err
 	}
 	return s.addCarryPushedElsewhere(ctx, unpushed, base)
@@ -155,11 +157,11 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 // addCarryPushedElsewhere prepends the commit that unpushed builds on, if that is a carry made for the
 // current branch which base lacks. A child branch has pushed it, which is no consent to publish it here.
 func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, base oid.ID) ([]oid.ID, error) {
-	forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
+	forkPoint, err := history.FindForkPoint(ctx, s.repo, s.repo.Head)
 	if err != nil || forkPoint.IsZero() || forkPoint == base {
 		return unpushed, err
 	}
-	commit, err := s.workingCopy.ReadCommit(forkPoint)
+	commit, err := s.repo.ReadCommit(forkPoint)
 	if err != nil {
 		return nil, err
 	}
@@ -168,10 +170,10 @@ func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, b
 		return unpushed, nil
 	}
 	files, err := s.readRecord(recordID)
-	if err != nil || len(files) == 0 || files[0].LocalBranch != s.workingCopy.Branch {
+	if err != nil || len(files) == 0 || files[0].LocalBranch != s.repo.Branch {
 		return unpushed, err
 	}
-	isOnBranch, err := s.workingCopy.IsAncestor(ctx, forkPoint, base)
+	isOnBranch, err := s.repo.IsAncestor(ctx, forkPoint, base)
 	if err != nil || isOnBranch {
 		return unpushed, err
 	}
@@ -180,7 +182,7 @@ func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, b
 
 // addCarry notes the files that the commit id still carries, if it is a carry.
 func (h *History) addCarry(id oid.ID) error {
-	commit, err := h.store.workingCopy.ReadCommit(id)
+	commit, err := h.store.repo.ReadCommit(id)
 	if err != nil {
 		return err
 	}
@@ -198,7 +200,7 @@ func (h *History) addCarry(id oid.ID) error {
 	h.filesByCommit[id] = nil
 	for _, file := range recorded {
 		h.needs[file.GetKey()] = append(h.needs[file.GetKey()], file.Needs...)
-		versions, err := h.store.workingCopy.LookUpVersions(file.Path, id, commit.Parents[0])
+		versions, err := h.store.repo.LookUpVersions(file.Path, id, commit.Parents[0])
 		if err != nil {
 			return err
 		}
@@ -224,11 +226,11 @@ func (h *History) addCarry(id oid.ID) error {
 // So does a merge in which the user chose to keep it. findLastEdit also sets IsOverwritten.
 func (h *History) findLastEdit(file File) (int, error) {
 	for index, id := range slices.Backward(h.commits) {
-		commit, err := h.store.workingCopy.ReadCommit(id)
+		commit, err := h.store.repo.ReadCommit(id)
 		if err != nil {
 			return -1, err
 		}
-		versions, err := h.store.workingCopy.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
+		versions, err := h.store.repo.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
 		if err != nil {
 			return -1, err
 		}
@@ -266,7 +268,7 @@ func (h *History) FindPushableCarry(ctx context.Context) (oid.ID, error) {
 	if len(h.commits) == 0 || len(h.filesByCommit[h.commits[0]]) == 0 {
 		return oid.Zero, nil
 	}
-	differences, err := h.store.workingCopy.Diff(ctx, h.Parent, h.commits[0])
+	differences, err := h.store.repo.Diff(ctx, h.Parent, h.commits[0])
 	if err != nil {
 		return oid.Zero, err
 	}

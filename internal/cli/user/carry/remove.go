@@ -6,16 +6,17 @@ import (
 	"maps"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
 // Remove returns a copy of Tip that carries only the files in isKept and in IsEdited. Carry commits that
 // are left with nothing are dropped. resolve repeats the merges above a carry, and is called for nothing else.
-func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resolve workcopy.Resolver) (oid.ID, error) {
+func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resolve rewrite.Resolver) (oid.ID, error) {
 	isRemoved := func(file File) bool { return !isKept[file.GetKey()] && !h.IsEdited[file.GetKey()] }
-	rewriting := workcopy.Rewriting{
+	rewriting := rewrite.Rewriting{
 		Commits: h.commits, IsOmitted: map[oid.ID]bool{}, Messages: map[oid.ID]string{}, Resolve: resolve,
 		// A repeated merge can decide unrelated files differently, as after a retract. The push check judges those.
 		KeepsMergeResults: true,
@@ -28,9 +29,9 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 	if len(rewriting.DroppedPaths) == 0 {
 		return h.Tip, nil
 	}
-	workingCopy := h.store.workingCopy
+	repo := h.store.repo
 	for id, files := range h.filesByCommit {
-		commit, err := workingCopy.ReadCommit(id)
+		commit, err := repo.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -39,27 +40,27 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 		} else {
 			// The carry of a revert changes no bytes, so it has none to lose.
 			var parentTree oid.ID
-			parentTree, err = workingCopy.GetTreeID(commit.Parents[0])
+			parentTree, err = repo.GetTreeID(commit.Parents[0])
 			rewriting.IsOmitted[id] = parentTree == commit.Tree
 		}
 		if err != nil {
 			return oid.Zero, err
 		}
 	}
-	return workingCopy.Rewrite(ctx, h.Tip, rewriting)
+	return rewrite.Rewrite(ctx, repo, h.Tip, rewriting)
 }
 
 // RemoveSeparable is Remove, but also keeps the files without which a later commit would conflict, and adds them to isKept.
 func (h *History) RemoveSeparable(
-	ctx context.Context, isKept map[filekey.Key]bool, resolve workcopy.Resolver,
+	ctx context.Context, isKept map[filekey.Key]bool, resolve rewrite.Resolver,
 ) (oid.ID, error) {
 	for {
 		remaining, err := h.Remove(ctx, isKept, resolve)
-		conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+		conflict, isConflict := errors.AsType[*rewrite.ConflictError](err)
 		if !isConflict {
 			return remaining, err
 		}
-		keptCount, isConflicted := len(isKept), workcopy.MatchFiles(conflict.Paths)
+		keptCount, isConflicted := len(isKept), pathspec.MatchFiles(conflict.Paths)
 		maps.Copy(isKept, h.FindNeeded(func(key filekey.Key) bool { return isConflicted(h.Files[key].Path) }))
 		if len(isKept) == keptCount {
 			return remaining, err

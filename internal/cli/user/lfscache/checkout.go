@@ -3,6 +3,7 @@ package lfscache
 import (
 	"context"
 
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -12,7 +13,7 @@ func (c Cache) DownloadCheckout(ctx context.Context, source, target oid.ID) erro
 	if config := c.WorkingCopy.Config; c.isSmudgeSkipped() || config.Get("lfs.fetchinclude")+config.Get("lfs.fetchexclude") != "" {
 		return nil
 	}
-	files, err := c.WorkingCopy.ListCheckoutPointers(ctx, source, target)
+	files, err := lfsfiles.ListCheckoutPointers(ctx, c.WorkingCopy, source, target)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,12 @@ import (
 	"slices"
 	"strconv"
 
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -14,12 +19,12 @@ import (
 // and the LFS objects of the followed ones, within the sparse checkout, and returns the number of those objects.
 // fetchedTips has the tips, by branch, of a fetch that has not updated the remote-tracking refs yet.
 func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (objectCount int, err error) {
-	if c.WorkingCopy.Config.Get(workcopy.PlaceholderKey) == "" && c.WorkingCopy.IsBlobless() {
-		if err := c.WorkingCopy.Git.WriteConfig(ctx, workcopy.PlaceholderKey, "true"); err != nil {
+	if c.WorkingCopy.Config.Get(lfsfiles.PlaceholderKey) == "" && gittransfer.IsBlobless(c.WorkingCopy) {
+		if err := c.WorkingCopy.Git.WriteConfig(ctx, lfsfiles.PlaceholderKey, "true"); err != nil {
 			return 0, err
 		}
 	}
-	cone, err := c.WorkingCopy.ReadCone(ctx)
+	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
 	if err != nil {
 		return 0, err
 	}
@@ -27,7 +32,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 	if err != nil {
 		return 0, err
 	}
-	isPrefetched, err := c.WorkingCopy.PrefetchBlobs(ctx, cone, all)
+	isPrefetched, err := gittransfer.PrefetchBlobs(ctx, c.WorkingCopy, cone, all)
 	if err != nil || c.isSmudgeSkipped() {
 		return 0, err
 	}
@@ -41,7 +46,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 
 func (c Cache) isSmudgeSkipped() bool {
 	isSkipped, _ := strconv.ParseBool(os.Getenv("GIT_LFS_SKIP_SMUDGE"))
-	return isSkipped || c.WorkingCopy.HasSkippingFilter()
+	return isSkipped || snapshot.HasSkippingFilter(c.WorkingCopy)
 }
 
 // DownloadResult is the result of Download.
@@ -55,15 +60,15 @@ type DownloadResult struct {
 
 // Download replaces the placeholders in the working tree with their contents, and then does what Prefetch does.
 func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
-	cone, err := c.WorkingCopy.ReadCone(ctx)
+	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
 	if err != nil {
 		return DownloadResult{}, err
 	}
-	files, err := c.WorkingCopy.ListCheckoutFiles(cone, oid.Zero, c.WorkingCopy.Head)
+	files, err := gittransfer.ListCheckoutFiles(c.WorkingCopy, cone, oid.Zero, c.WorkingCopy.Head)
 	if err != nil {
 		return DownloadResult{}, err
 	}
-	changes, err := c.WorkingCopy.ListChanges(ctx)
+	changes, err := snapshot.ListChanges(ctx, c.WorkingCopy)
 	if err != nil {
 		return DownloadResult{}, err
 	}
@@ -73,7 +78,7 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 	}
 	for _, change := range changes {
 		if !isListed[change.Path] {
-			files, isListed[change.Path] = append(files, workcopy.File{Path: change.Path}), true
+			files, isListed[change.Path] = append(files, gitrepo.File{Path: change.Path}), true
 		}
 	}
 	result, err := c.ReplacePlaceholders(ctx, files)
@@ -87,9 +92,9 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 
 // ReplacePlaceholders gives their contents to the placeholders at the paths of files, which are HEAD's or absent.
 // If there is none, it starts no process and sends no request.
-func (c Cache) ReplacePlaceholders(ctx context.Context, files []workcopy.File) (DownloadResult, error) {
+func (c Cache) ReplacePlaceholders(ctx context.Context, files []gitrepo.File) (DownloadResult, error) {
 	var result DownloadResult
-	placeholders, err := c.WorkingCopy.SelectPlaceholders(ctx, files)
+	placeholders, err := snapshot.SelectPlaceholders(ctx, c.WorkingCopy, files)
 	if err != nil {
 		return result, err
 	}
@@ -98,10 +103,10 @@ func (c Cache) ReplacePlaceholders(ctx context.Context, files []workcopy.File) (
 	if result.ObjectCount, err = c.downloadObjects(ctx, pointers); err != nil {
 		return result, err
 	}
-	result.ReplacedPaths, err = c.WorkingCopy.ReplacePlaceholders(ctx, placeholders)
+	result.ReplacedPaths, err = checkout.ReplacePlaceholders(ctx, c.WorkingCopy, placeholders)
 	result.PlaceholderCount = len(placeholders) - len(result.ReplacedPaths)
 	if err != nil {
 		return result, err
 	}
-	return result, c.WorkingCopy.RecordReplacedMoves(placeholders, result.ReplacedPaths)
+	return result, snapshot.RecordReplacedMoves(c.WorkingCopy, placeholders, result.ReplacedPaths)
 }

@@ -15,8 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -32,7 +35,7 @@ const (
 
 // Cache is the contents of one working copy's files.
 type Cache struct {
-	WorkingCopy *workcopy.Copy
+	WorkingCopy *gitrepo.Repository
 	Server      *client.Client
 	// StartTransfer shows how much of totalSize bytes was written to counter, until finish is called.
 	StartTransfer func(label string, totalSize int64) (counter io.Writer, finish func())
@@ -40,7 +43,7 @@ type Cache struct {
 
 type pointerSet map[lfspointer.Pointer]bool
 
-func (p pointerSet) addFiles(files []workcopy.PointerFile) {
+func (p pointerSet) addFiles(files []lfsfiles.PointerFile) {
 	for _, file := range files {
 		p[file.Pointer] = true
 	}
@@ -49,7 +52,7 @@ func (p pointerSet) addFiles(files []workcopy.PointerFile) {
 // listTips returns the tips of all branches, and of those that the clone follows.
 // fetchedTips has the tips of a fetch that has not updated the remote-tracking refs yet.
 func (c Cache) listTips(ctx context.Context, fetchedTips map[string]oid.ID) (all, followed []oid.ID, err error) {
-	followed, err = c.WorkingCopy.ListLocalTips(ctx)
+	followed, err = gittransfer.ListLocalTips(ctx, c.WorkingCopy)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -66,19 +69,19 @@ func (c Cache) listTips(ctx context.Context, fetchedTips map[string]oid.ID) (all
 }
 
 // listSwitchObjects returns the objects that a switch from HEAD to any of tips, and back, checks out.
-func (c Cache) listSwitchObjects(ctx context.Context, cone workcopy.Cone, tips []oid.ID) (pointerSet, error) {
-	files, err := c.WorkingCopy.ListCheckoutFiles(cone, c.WorkingCopy.Head, tips...)
+func (c Cache) listSwitchObjects(ctx context.Context, cone pathspec.Cone, tips []oid.ID) (pointerSet, error) {
+	files, err := gittransfer.ListCheckoutFiles(c.WorkingCopy, cone, c.WorkingCopy.Head, tips...)
 	if err != nil {
 		return nil, err
 	}
 	for _, tip := range tips {
-		replaced, err := c.WorkingCopy.ListCheckoutFiles(cone, tip, c.WorkingCopy.Head)
+		replaced, err := gittransfer.ListCheckoutFiles(c.WorkingCopy, cone, tip, c.WorkingCopy.Head)
 		if err != nil {
 			return nil, err
 		}
 		files = append(files, replaced...)
 	}
-	pointerFiles, err := c.WorkingCopy.SelectPointerFiles(ctx, files)
+	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, c.WorkingCopy, files)
 	pointers := pointerSet{}
 	pointers.addFiles(pointerFiles)
 	return pointers, err
@@ -120,7 +123,7 @@ func selectInBatches(
 
 // downloadObjects stores those of pointers that the clone lacks and the server has, and returns their number.
 func (c Cache) downloadObjects(ctx context.Context, pointers pointerSet) (int, error) {
-	store := c.WorkingCopy.GetLFSStore()
+	store := lfsfiles.GetLFSStore(c.WorkingCopy)
 	available, err := c.findOnServer(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(pointers)), store.HasObject))
 	if err != nil {
 		return 0, err

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -22,7 +25,7 @@ type PruneResult struct {
 func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
 	var result PruneResult
 	// An object that a concurrent "git add" stores after this list is not deleted.
-	store := c.WorkingCopy.GetLFSStore()
+	store := lfsfiles.GetLFSStore(c.WorkingCopy)
 	stored, err := store.ListObjects()
 	if err != nil {
 		return result, err
@@ -54,13 +57,13 @@ func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
 
 // listNeededObjects includes unpushed work that the server has, because it collects the uploads of a refused push.
 func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
-	unpushed, err := c.WorkingCopy.ListUnpushedPointerFiles(ctx)
+	unpushed, err := lfsfiles.ListUnpushedPointerFiles(ctx, c.WorkingCopy)
 	if err != nil {
 		return nil, err
 	}
-	cone, err := c.WorkingCopy.ReadCone(ctx)
-	if errors.Is(err, workcopy.ErrSparsePatterns) {
-		cone, err = workcopy.Cone{""}, nil
+	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
+	if errors.Is(err, pathspec.ErrSparsePatterns) {
+		cone, err = pathspec.Cone{""}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -80,8 +83,8 @@ func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
 }
 
 // listReplacedFiles returns HEAD's versions of the files with uncommitted changes. A stash or a switch checks them out.
-func (c Cache) listReplacedFiles(ctx context.Context) ([]workcopy.PointerFile, error) {
-	changes, err := c.WorkingCopy.ListChanges(ctx)
+func (c Cache) listReplacedFiles(ctx context.Context) ([]lfsfiles.PointerFile, error) {
+	changes, err := snapshot.ListChanges(ctx, c.WorkingCopy)
 	if err != nil {
 		return nil, err
 	}
@@ -93,13 +96,13 @@ func (c Cache) listReplacedFiles(ctx context.Context) ([]workcopy.PointerFile, e
 	if err != nil {
 		return nil, err
 	}
-	return c.WorkingCopy.SelectPointerFiles(ctx, files)
+	return lfsfiles.SelectPointerFiles(ctx, c.WorkingCopy, files)
 }
 
 // ListLostPaths returns the paths with a version, staged or committed after base, whose LFS object the clone
 // lacks. With asksServer it omits those that the server has. It first recreates an object from the file on disk.
 func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) (map[string]bool, error) {
-	files, err := c.WorkingCopy.ListPendingPointerFiles(ctx, base)
+	files, err := lfsfiles.ListPendingPointerFiles(ctx, c.WorkingCopy, base)
 	if err != nil {
 		return nil, err
 	}
@@ -112,9 +115,9 @@ func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) 
 }
 
 // SelectLostVersions is ListLostPaths for the versions in files.
-func (c Cache) SelectLostVersions(ctx context.Context, files []workcopy.PointerFile, asksServer bool) (lost []workcopy.File, err error) {
-	store := c.WorkingCopy.GetLFSStore()
-	files = slices.DeleteFunc(files, func(file workcopy.PointerFile) bool { return store.HasObject(file.Pointer) })
+func (c Cache) SelectLostVersions(ctx context.Context, files []lfsfiles.PointerFile, asksServer bool) (lost []gitrepo.File, err error) {
+	store := lfsfiles.GetLFSStore(c.WorkingCopy)
+	files = slices.DeleteFunc(files, func(file lfsfiles.PointerFile) bool { return store.HasObject(file.Pointer) })
 	isOnServer := pointerSet{}
 	if asksServer {
 		absent := make([]lfspointer.Pointer, len(files))
@@ -130,7 +133,7 @@ func (c Cache) SelectLostVersions(ctx context.Context, files []workcopy.PointerF
 			continue
 		}
 		// Hashing runs the clean filter of Git LFS, which stores the file's content.
-		if _, err := c.WorkingCopy.HashWorkingFile(ctx, file.Path); err != nil {
+		if _, err := snapshot.HashWorkingFile(ctx, c.WorkingCopy, file.Path); err != nil {
 			return nil, err
 		}
 		if !store.HasObject(file.Pointer) {

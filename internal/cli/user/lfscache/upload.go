@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -22,7 +23,7 @@ const (
 
 // Upload sends the LFS objects that a push of tips needs.
 func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
-	pointers, err := c.WorkingCopy.ListUnpushedObjects(ctx, tips...)
+	pointers, err := lfsfiles.ListUnpushedObjects(ctx, c.WorkingCopy, tips...)
 	if err != nil || len(pointers) == 0 {
 		return err
 	}
@@ -36,7 +37,7 @@ func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
 			return err
 		}
 	}
-	return c.WorkingCopy.UploadLFSObjects(ctx, pointers)
+	return lfsfiles.UploadLFSObjects(ctx, c.WorkingCopy, pointers)
 }
 
 func (c Cache) uploadDirectly(ctx context.Context, pointers []lfspointer.Pointer) error {
@@ -45,7 +46,7 @@ func (c Cache) uploadDirectly(ctx context.Context, pointers []lfspointer.Pointer
 	var uploads errgroup.Group
 	for _, pointer := range pointers {
 		uploads.Go(func() error {
-			file, err := c.WorkingCopy.GetLFSStore().OpenObject(pointer)
+			file, err := lfsfiles.GetLFSStore(c.WorkingCopy).OpenObject(pointer)
 			if err != nil {
 				return err
 			}

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -39,7 +39,7 @@ type Comparison struct {
 }
 
 // Compare judges update by its number. One without a number counts as older than every write.
-func Compare(epochs api.EpochList, update lockview.RefUpdate) Comparison {
+func Compare(epochs api.EpochList, update localstate.RefUpdate) Comparison {
 	pushed := update.Acknowledgement
 	if pushed.Epoch == epochs.Current {
 		return Comparison{AfterSequence: pushed.Sequence}
@@ -60,8 +60,8 @@ func Compare(epochs api.EpochList, update lockview.RefUpdate) Comparison {
 }
 
 // IsSuperseded reports whether the clone itself has undone update by one of laterUpdates.
-func IsSuperseded(update lockview.RefUpdate, laterUpdates []lockview.RefUpdate, history History) bool {
-	return slices.ContainsFunc(laterUpdates, func(later lockview.RefUpdate) bool {
+func IsSuperseded(update localstate.RefUpdate, laterUpdates []localstate.RefUpdate, history History) bool {
+	return slices.ContainsFunc(laterUpdates, func(later localstate.RefUpdate) bool {
 		switch {
 		case later.Ref != update.Ref:
 			return false
@@ -93,7 +93,7 @@ const (
 // Decide returns the action for update, a lost fast-forward, given its branch's tip on the server, which may be zero.
 // hasOnlyOwnCommits reports that the user has committed every missing ancestor of update.NewTip. Without a recorded
 // old tip, only that shows that the push did not build on another user's lost push.
-func Decide(update lockview.RefUpdate, serverTip oid.ID, hasOnlyOwnCommits bool, history History) Action {
+func Decide(update localstate.RefUpdate, serverTip oid.ID, hasOnlyOwnCommits bool, history History) Action {
 	switch {
 	case isAncestor(history, update.NewTip, serverTip):
 		return ActionNone
@@ -125,7 +125,7 @@ const (
 
 // FindManualStep returns the step that takes a ref from serverTip, which may be
 // zero, to the NewTip of the last of updates. Those are lost, and no fast-forwards.
-func FindManualStep(updates []lockview.RefUpdate, serverTip oid.ID, history History) ManualStep {
+func FindManualStep(updates []localstate.RefUpdate, serverTip oid.ID, history History) ManualStep {
 	last := updates[len(updates)-1]
 	if serverTip == last.NewTip {
 		return StepNone

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/git/oid"
 )
@@ -37,12 +37,12 @@ func (p parentMap) FindMergeBase(left, right oid.ID) oid.ID {
 	return none
 }
 
-func buildFastForward(oldTip, newTip oid.ID) lockview.RefUpdate {
-	return lockview.RefUpdate{Ref: branchRef, OldTip: oldTip, HasOldTip: true, NewTip: newTip}
+func buildFastForward(oldTip, newTip oid.ID) localstate.RefUpdate {
+	return localstate.RefUpdate{Ref: branchRef, OldTip: oldTip, HasOldTip: true, NewTip: newTip}
 }
 
-func buildReplacement(ref string, oldTip, newTip oid.ID) lockview.RefUpdate {
-	return lockview.RefUpdate{Ref: ref, OldTip: oldTip, HasOldTip: true, NewTip: newTip, RemovedTip: oldTip}
+func buildReplacement(ref string, oldTip, newTip oid.ID) localstate.RefUpdate {
+	return localstate.RefUpdate{Ref: ref, OldTip: oldTip, HasOldTip: true, NewTip: newTip, RemovedTip: oldTip}
 }
 
 func TestPushIsUndoneIfItFollowsTheLastKeptWriteOrItsRefWasRewound(t *testing.T) {
@@ -65,15 +65,15 @@ func TestPushIsUndoneIfItFollowsTheLastKeptWriteOrItsRefWasRewound(t *testing.T)
 		"no number":                    {branchRef, 0, 0, resend.Comparison{}},
 		"no number, and a rewound ref": {tagRef, 0, 0, resend.Comparison{IsUndone: true}},
 	} {
-		update := lockview.RefUpdate{Ref: test.ref, Acknowledgement: api.Acknowledgement{Epoch: test.epoch, Sequence: test.sequence}}
+		update := localstate.RefUpdate{Ref: test.ref, Acknowledgement: api.Acknowledgement{Epoch: test.epoch, Sequence: test.sequence}}
 		require.Equal(t, test.expected, resend.Compare(epochs, update), name)
 	}
 }
 
 func TestFastForwardIsRepeatedOnlyOnItsOldTip(t *testing.T) {
-	withoutOldTip := lockview.RefUpdate{Ref: branchRef, NewTip: second}
+	withoutOldTip := localstate.RefUpdate{Ref: branchRef, NewTip: second}
 	for name, test := range map[string]struct {
-		update            lockview.RefUpdate
+		update            localstate.RefUpdate
 		serverTip         oid.ID
 		hasOnlyOwnCommits bool
 		expected          resend.Action
@@ -99,7 +99,7 @@ func TestFastForwardIsRepeatedOnlyOnItsOldTip(t *testing.T) {
 func TestUpdateIsSupersededByALaterOneThatUndoesIt(t *testing.T) {
 	push, removal := buildFastForward(first, second), buildReplacement(branchRef, second, first)
 	for name, test := range map[string]struct {
-		update, later lockview.RefUpdate
+		update, later localstate.RefUpdate
 		expected      bool
 	}{
 		"push, then a push":                   {push, buildFastForward(second, third), false},
@@ -115,7 +115,7 @@ func TestUpdateIsSupersededByALaterOneThatUndoesIt(t *testing.T) {
 		"moved tag, then a move back":         {buildReplacement(tagRef, first, second), buildReplacement(tagRef, second, first), true},
 		"moved tag, then a move to its child": {buildReplacement(tagRef, first, second), buildReplacement(tagRef, second, third), false},
 	} {
-		require.Equal(t, test.expected, resend.IsSuperseded(test.update, []lockview.RefUpdate{test.later}, history), name)
+		require.Equal(t, test.expected, resend.IsSuperseded(test.update, []localstate.RefUpdate{test.later}, history), name)
 	}
 }
 
@@ -123,23 +123,23 @@ func TestManualStepRemovesOnlyWhatTheLostUpdatesHadRemoved(t *testing.T) {
 	amend, deletion := buildReplacement(branchRef, second, sibling), buildReplacement(branchRef, second, none)
 	newTag, movedTag := buildReplacement(tagRef, none, second), buildReplacement(tagRef, first, second)
 	for name, test := range map[string]struct {
-		updates   []lockview.RefUpdate
+		updates   []localstate.RefUpdate
 		serverTip oid.ID
 		expected  resend.ManualStep
 	}{
-		"forced push is in effect":         {[]lockview.RefUpdate{amend}, sibling, resend.StepNone},
-		"rewind has later commits":         {[]lockview.RefUpdate{buildReplacement(branchRef, second, first)}, sibling, resend.StepNone},
-		"removed commit is back":           {[]lockview.RefUpdate{amend}, second, resend.StepReplace},
-		"removed commit is lost too":       {[]lockview.RefUpdate{amend}, root, resend.StepPush},
-		"removed commit has a child":       {[]lockview.RefUpdate{amend}, third, resend.StepReview},
-		"part of the removed ones is back": {[]lockview.RefUpdate{buildReplacement(branchRef, third, first)}, second, resend.StepReplace},
-		"two forced pushes":                {[]lockview.RefUpdate{amend, buildReplacement(branchRef, sibling, root)}, second, resend.StepReplace},
-		"deleted branch is absent":         {[]lockview.RefUpdate{deletion}, none, resend.StepNone},
-		"deleted branch is back":           {[]lockview.RefUpdate{deletion}, first, resend.StepReplace},
-		"deleted branch has newer work":    {[]lockview.RefUpdate{deletion}, third, resend.StepReview},
-		"tag is absent":                    {[]lockview.RefUpdate{newTag}, none, resend.StepPush},
-		"tag has another value":            {[]lockview.RefUpdate{newTag}, first, resend.StepReview},
-		"tag has its old value":            {[]lockview.RefUpdate{movedTag}, first, resend.StepReplace},
+		"forced push is in effect":         {[]localstate.RefUpdate{amend}, sibling, resend.StepNone},
+		"rewind has later commits":         {[]localstate.RefUpdate{buildReplacement(branchRef, second, first)}, sibling, resend.StepNone},
+		"removed commit is back":           {[]localstate.RefUpdate{amend}, second, resend.StepReplace},
+		"removed commit is lost too":       {[]localstate.RefUpdate{amend}, root, resend.StepPush},
+		"removed commit has a child":       {[]localstate.RefUpdate{amend}, third, resend.StepReview},
+		"part of the removed ones is back": {[]localstate.RefUpdate{buildReplacement(branchRef, third, first)}, second, resend.StepReplace},
+		"two forced pushes":                {[]localstate.RefUpdate{amend, buildReplacement(branchRef, sibling, root)}, second, resend.StepReplace},
+		"deleted branch is absent":         {[]localstate.RefUpdate{deletion}, none, resend.StepNone},
+		"deleted branch is back":           {[]localstate.RefUpdate{deletion}, first, resend.StepReplace},
+		"deleted branch has newer work":    {[]localstate.RefUpdate{deletion}, third, resend.StepReview},
+		"tag is absent":                    {[]localstate.RefUpdate{newTag}, none, resend.StepPush},
+		"tag has another value":            {[]localstate.RefUpdate{newTag}, first, resend.StepReview},
+		"tag has its old value":            {[]localstate.RefUpdate{movedTag}, first, resend.StepReplace},
 	} {
 		require.Equal(t, test.expected, resend.FindManualStep(test.updates, test.serverTip, history), name)
 	}

@@ -1,0 +1,241 @@
+package checkout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// CloneSource is a repository whose commits and trees can be downloaded, without file contents and without a checkout.
+type CloneSource struct {
+	// Git and Post reach the server as the remote "origin".
+	Git  gitcli.Runner
+	Post gitrepo.PostFunc
+	URL  string
+	// Branch defaults to the server's default branch.
+	Branch string
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// ListBranches returns the names of the repository's branches.
+func (s CloneSource) ListBranches(ctx context.Context) ([]string, error) {
+	tips, err := gittransfer.ReadServerTips(ctx, s.Git, s.URL)
+	return slices.Collect(maps.Keys(tips)), err
+}
+
+// CloneAll downloads every branch.
+func (s CloneSource) CloneAll(ctx context.Context, destination string) error {
+	repo := &gitrepo.Repository{Git: s.Git, Progress: s.Progress}
+	arguments := []string{"clone", gittransfer.GetProgressOption(repo), "--filter=blob:none", "--no-checkout", "--origin=origin"}
+	if s.Branch != "" {
+		arguments = append(arguments, "--branch="+s.Branch)
+	}
+	return gittransfer.WithProgress(repo).Run(ctx, append(arguments, "--", s.URL, destination)...)
+}
+
+// CloneBranch downloads s.Branch and the default branch, and configures extraRefspec after the
+// refspec for all branches. Like "git clone", it leaves nothing in destination if it fails.
+func (s CloneSource) CloneBranch(ctx context.Context, destination, extraRefspec string) (err error) {
+	repo := &gitrepo.Repository{
+		Git: s.Git, Post: s.Post, Progress: s.Progress, Remote: "origin", Branch: cmp.Or(s.Branch, api.DefaultBranch),
+		CommonDirectory: filepath.Join(destination, ".git"),
+	}
+	_, statError := os.Stat(destination)
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(repo.CommonDirectory)
+		}
+		if err != nil && errors.Is(statError, fs.ErrNotExist) {
+			_ = os.Remove(destination)
+		}
+	}()
+	markerPath := filepath.Join(repo.CommonDirectory, historyMarkerName)
+	if err := errors.Join(os.MkdirAll(repo.CommonDirectory, 0o777), os.WriteFile(markerPath, nil, 0o666)); err != nil {
+		return err
+	}
+	if err := s.Git.Run(ctx, "init", "--object-format=sha1", "--initial-branch="+repo.Branch, "--", destination); err != nil {
+		return err
+	}
+	repo.Git.Directory = destination
+	for _, setting := range [][]string{
+		{"core.repositoryformatversion", "1"},
+		{"remote.origin.url", s.URL},
+		{"remote.origin.fetch", "+refs/heads/*:" + repo.GetTrackingRef("*"), extraRefspec},
+		{"remote.origin.promisor", "true"},
+		{"remote.origin.partialclonefilter", "blob:none"},
+		{"branch." + repo.Branch + ".remote", repo.Remote},
+		{"branch." + repo.Branch + ".merge", api.BranchRefPrefix + repo.Branch},
+	} {
+		if err := repo.Git.WriteConfig(ctx, setting[0], setting[1:]...); err != nil {
+			return err
+		}
+	}
+	if err := fetchFirstBranches(ctx, repo); err != nil {
+		return err
+	}
+	return os.Remove(markerPath)
+}
+
+// historyMarkerName is a file in the Git directory that exists while CloneBranch runs.
+const historyMarkerName = "causal-history.unfinished"
+
+// RemoveKilledClone empties destination if it has only what a killed CloneBranch left, and so no local branch.
+func RemoveKilledClone(ctx context.Context, destination string) error {
+	gitDirectory := filepath.Join(destination, ".git")
+	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	_, statError := os.Stat(filepath.Join(gitDirectory, historyMarkerName))
+	if hasMarker := statError == nil; !hasMarker || len(entries) != 1 {
+		return nil
+	}
+	// This fails if "git init" did not finish.
+	if branches, _ := (gitcli.Runner{}).WithEnvironment("GIT_DIR="+gitDirectory).Read(ctx, "for-each-ref", "refs/heads/"); branches != "" {
+		return nil
+	}
+	return os.RemoveAll(gitDirectory)
+}
+
+// fetchFirstBranches gives a new repository the default branch and c.Branch.
+func fetchFirstBranches(ctx context.Context, repo *gitrepo.Repository) error {
+	defaultRef := repo.GetTrackingRef(api.DefaultBranch)
+	// If the server has no such pack, the fetch downloads everything.
+	if tip, err := gittransfer.DownloadHistory(ctx, repo); err == nil {
+		if err := repo.Git.Run(ctx, "update-ref", "-m", "clone", defaultRef, tip.String()); err != nil {
+			return err
+		}
+	}
+	err := gittransfer.WithProgress(repo).Run(ctx, "fetch", gittransfer.GetProgressOption(repo), "--no-write-fetch-head", "--no-auto-maintenance", repo.Remote,
+		"+"+api.BranchRefPrefix+api.DefaultBranch+":"+defaultRef, "+"+api.BranchRefPrefix+repo.Branch+":"+repo.GetTrackingRef(repo.Branch))
+	if err != nil {
+		return err
+	}
+	if err := repo.Git.Run(ctx, "symbolic-ref", repo.GetTrackingRef("HEAD"), defaultRef); err != nil {
+		return err
+	}
+	return repo.Git.Run(ctx, "update-ref", "-m", "clone", "HEAD", repo.GetTrackingRef(repo.Branch))
+}
+
+// SetSparseDirectories limits the working tree and the index to directories and
+// the files above them.
+func SetSparseDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
+	var input strings.Builder
+	for _, directory := range directories {
+		input.WriteString(gitrepo.QuoteLine(directory))
+	}
+	return repo.Git.WithInput(input.String()).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
+}
+
+// getCloneMarkerPath names a file that exists from the start of a clone's first checkout until its success.
+func getCloneMarkerPath(repo *gitrepo.Repository) string {
+	return filepath.Join(repo.GitDirectory, "causal-clone.unfinished")
+}
+
+// MarkCheckoutUnfinished precedes CheckOutHead and its download.
+func MarkCheckoutUnfinished(repo *gitrepo.Repository) error {
+	return os.WriteFile(getCloneMarkerPath(repo), nil, 0o666)
+}
+
+// IsCheckoutUnfinished reports a clone whose first checkout has not ended. Git writes the index
+// last, and takes every file that it lacks for deleted, also after a "git add" has created it.
+func IsCheckoutUnfinished(ctx context.Context, repo *gitrepo.Repository) bool {
+	if _, err := os.Stat(snapshot.GetIndexPath(repo)); errors.Is(err, fs.ErrNotExist) {
+		return !repo.Head.IsZero()
+	}
+	if _, err := os.Stat(getCloneMarkerPath(repo)); !worktree.MayExist(err) {
+		return false
+	}
+	// The user may have finished it with stock Git.
+	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
+	if err != nil || slices.ContainsFunc(staged, gitrepo.File.IsAbsent) {
+		return true
+	}
+	_ = os.Remove(getCloneMarkerPath(repo)) // The next call repeats it.
+	return false
+}
+
+// CheckOutHead fills the working tree of a clone whose checkout is unfinished. It
+// returns a *BlockedError if a file that an earlier attempt left has other content.
+func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
+	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
+	if err != nil {
+		return err
+	}
+	staged = slices.DeleteFunc(staged, gitrepo.File.IsAbsent)
+	output, err := repo.Git.Read(ctx, "ls-files", "--others", "--cached", "-z")
+	if err != nil {
+		return err
+	}
+	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
+		info, err := repo.GetWorktree().Lstat(path)
+		return !worktree.MayExist(err) || (err == nil && (!info.Mode().IsRegular() || info.Size() == 0))
+	})
+	contents, err := repo.HashFiles(ctx, paths)
+	if err != nil {
+		return err
+	}
+	var blockedPaths []string
+	for index, path := range paths {
+		committed, err := repo.LookUpFile(repo.Head, path)
+		if err != nil {
+			return err
+		}
+		if committed.Mode != 0 && committed.ID != contents[index] {
+			blockedPaths = append(blockedPaths, path)
+		}
+	}
+	if len(blockedPaths) > 0 {
+		return &BlockedError{Paths: blockedPaths}
+	}
+	// Git would delete the files that the user has staged meanwhile.
+	if err := gitrepo.IgnoreAbsence(os.Remove(snapshot.GetIndexPath(repo))); err != nil {
+		return err
+	}
+	err = runReadTree(ctx, repo, gittransfer.WithProgress(repo), "--reset", repo.Head.String())
+	if err := errors.Join(err, snapshot.SetIndexEntries(context.WithoutCancel(ctx), repo.Git, staged)); err != nil {
+		return err
+	}
+	if err := errors.Join(gitrepo.IgnoreAbsence(os.Remove(getCloneMarkerPath(repo))), runCheckoutHook(ctx, repo, oid.Zero)); err != nil {
+		return err
+	}
+	// libgit2 hashes a file that is as new as the index. It has no LFS filter, so it would list the file as edited.
+	return os.Chtimes(filepath.Join(repo.GitDirectory, "index"), time.Time{}, time.Now())
+}
+
+// ListTopDirectories returns the directories at the root of HEAD.
+func ListTopDirectories(ctx context.Context, repo *gitrepo.Repository) ([]string, error) {
+	output, err := repo.Git.Read(ctx, "ls-tree", "-d", "-z", "--name-only", "HEAD")
+	return gitcli.SplitFields(output), err
+}
+
+// HasAtMostFiles reports whether commit has no more than maxCount files.
+func HasAtMostFiles(repo *gitrepo.Repository, commit oid.ID, maxCount int) (bool, error) {
+	errTooMany := errors.New("too many files")
+	count := 0
+	err := repo.WalkFiles(commit, "", func(gitrepo.File) error {
+		if count++; count > maxCount {
+			return errTooMany
+		}
+		return nil
+	})
+	if errors.Is(err, errTooMany) {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -1,0 +1,162 @@
+package checkout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// "git sparse-checkout add" deletes every tracked directory outside the cone that has only ignored files.
+// So it runs here in a temporary tree.
+
+func runSparseAdd(ctx context.Context, git gitcli.Runner, directories []string) error {
+	var input strings.Builder
+	for _, directory := range directories {
+		input.WriteString(gitrepo.QuoteLine(directory))
+	}
+	return git.WithInput(input.String()).Run(ctx, "sparse-checkout", "add", "--skip-checks", "--stdin")
+}
+
+// CheckOutDirectories adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
+func CheckOutDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
+	if _, err := pathspec.ReadCone(ctx, repo); err != nil || !snapshot.IsSparse(repo) || len(directories) == 0 {
+		return err
+	}
+	patternsPath := filepath.Join(repo.GitDirectory, "info", "sparse-checkout")
+	oldPatterns, err := os.ReadFile(patternsPath)
+	if err != nil {
+		return err
+	}
+	err = applyWrite(ctx, repo, treeWrite{checkOut: func(git gitcli.Runner) ([]gitrepo.File, error) {
+		oldFiles, err := listCheckedOutFiles(ctx, git)
+		if err := cmp.Or(err, runSparseAdd(ctx, git, directories)); err != nil {
+			return nil, err
+		}
+		files, err := listCheckedOutFiles(ctx, git)
+		oldByPath := snapshot.IndexByPath(oldFiles)
+		return slices.DeleteFunc(files, func(file gitrepo.File) bool { return oldByPath[file.Path] == file }), err
+	}})
+	if err != nil {
+		return errors.Join(err, atomicfile.WriteFile(patternsPath, oldPatterns, 0o666))
+	}
+	return nil
+}
+
+// listCheckedOutFiles returns the entries of the index that have neither a conflict nor the bit skip-worktree.
+func listCheckedOutFiles(ctx context.Context, git gitcli.Runner) ([]gitrepo.File, error) {
+	output, err := git.Read(ctx, "ls-files", "-t", "--stage", "--sparse", "-z")
+	var files []gitrepo.File
+	for _, record := range gitcli.SplitFields(output) {
+		// A record is "TAG MODE ID STAGE<tab>PATH".
+		fields, path, _ := strings.Cut(record, "\t")
+		file, blob := gitrepo.File{Path: path}, ""
+		if _, scanError := fmt.Sscanf(fields, "H %o %s 0", &file.Mode, &blob); scanError != nil {
+			continue
+		}
+		var parseError error
+		file.ID, parseError = oid.Parse(blob)
+		files, err = append(files, file), cmp.Or(err, parseError)
+	}
+	return files, err
+}
+
+// KeepNewDirectories adds to a sparse checkout the directories of addedPaths that are on disk and that base lacks.
+// Otherwise a stock Git command could remove their files.
+func KeepNewDirectories(ctx context.Context, repo *gitrepo.Repository, base oid.ID, addedPaths []string) error {
+	if len(addedPaths) == 0 {
+		return nil
+	}
+	cone, err := pathspec.ReadCone(ctx, repo)
+	if errors.Is(err, pathspec.ErrSparsePatterns) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	isOutside := map[string]bool{}
+	for _, path := range addedPaths {
+		if cone.HasFile(path) || !repo.IsOnDisk(path) {
+			continue
+		}
+		for directory := gitrepo.GetParent(path); directory != ""; directory = gitrepo.GetParent(directory) {
+			isOutside[directory] = true
+		}
+	}
+	root, err := repo.GetTreeID(base)
+	if err != nil {
+		return err
+	}
+	var newDirectories []string
+	for _, directory := range slices.Sorted(maps.Keys(isOutside)) {
+		entries, err := repo.FindEntries(root, directory)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(entries, func(entry gitrepo.File) bool { return entry.Mode == object.ModeTree }) {
+			newDirectories = append(newDirectories, directory)
+		}
+	}
+	if len(newDirectories) == 0 {
+		return nil
+	}
+	// Inside the cone, an uncommitted save would pass for an edit of the version that it replaces.
+	changes, err := snapshot.ListChanges(ctx, repo)
+	if err != nil || slices.ContainsFunc(changes, func(change snapshot.Change) bool {
+		committed, _ := repo.LookUpFile(repo.Head, change.Path)
+		return !committed.IsAbsent() && !cone.HasFile(change.Path)
+	}) {
+		return err
+	}
+	// The cone then also has the files directly in their parents. Without those, as when offline, it stays as it is.
+	_ = CheckOutDirectories(ctx, repo, newDirectories)
+	return nil
+}
+
+// KeepRespelledDirectories adds to a sparse checkout the spellings of its directories that target has and source lacks.
+// Otherwise a checkout of target would remove their files.
+func KeepRespelledDirectories(ctx context.Context, repo *gitrepo.Repository, source, target oid.ID) error {
+	if !snapshot.IsSparse(repo) || target == source {
+		return nil
+	}
+	cone, err := pathspec.ReadCone(ctx, repo)
+	if errors.Is(err, pathspec.ErrSparsePatterns) {
+		return nil
+	}
+	oldRoot, oldError := repo.GetTreeID(source)
+	newRoot, newError := repo.GetTreeID(target)
+	if err := cmp.Or(err, oldError, newError); err != nil {
+		return err
+	}
+	var respelled []string
+	for _, directory := range cone {
+		oldEntries, oldError := repo.FindEntries(oldRoot, strings.TrimSuffix(directory, "/"))
+		newEntries, newError := repo.FindEntries(newRoot, strings.TrimSuffix(directory, "/"))
+		if err := cmp.Or(oldError, newError); err != nil {
+			return err
+		}
+		for _, entry := range newEntries {
+			isListed := slices.ContainsFunc(cone, func(listed string) bool { return strings.HasPrefix(entry.Path+"/", listed) })
+			if entry.Mode == object.ModeTree && !isListed && !slices.Contains(snapshot.ListFilePaths(oldEntries), entry.Path) {
+				respelled = append(respelled, entry.Path)
+			}
+		}
+	}
+	if len(respelled) == 0 {
+		return nil
+	}
+	return CheckOutDirectories(ctx, repo, respelled)
+}

@@ -1,0 +1,152 @@
+package checkout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// oursMarkerPattern matches the first conflict marker as "git merge-tree" labels it.
+var oursMarkerPattern = regexp.MustCompile(`(?m)^(<{7,}) [0-9a-f]{40}\b`)
+
+// StartMerge writes draft, a merge or squash of theirs whose first parent is HEAD, to the working tree
+// as an unfinished merge, and leaves textConflicts to the user. CheckStartMerge must have accepted it.
+func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid.ID, textConflicts []string) error {
+	commit, err := repo.ReadCommit(draft)
+	if err != nil {
+		return err
+	}
+	stages, err := listConflictStages(ctx, repo, theirs, textConflicts)
+	if err != nil {
+		return err
+	}
+	tree, conflicts, err := labelConflicts(ctx, repo, commit.Tree, textConflicts)
+	if err != nil {
+		return err
+	}
+	write, err := planUpdate(ctx, repo, tree, snapshot.Inventory{})
+	if err != nil {
+		return err
+	}
+	checkOutDraft := write.checkOut
+	write.checkOut = func(git gitcli.Runner) ([]gitrepo.File, error) {
+		files, err := checkOutDraft(git)
+		if err != nil {
+			return nil, err
+		}
+		// The user must be able to edit a conflict outside the sparse checkout too.
+		filesByPath := snapshot.IndexByPath(files)
+		conflicts = slices.DeleteFunc(conflicts, func(file gitrepo.File) bool { return filesByPath[file.Path] != file && repo.IsOnDisk(file.Path) })
+		maps.Copy(filesByPath, snapshot.IndexByPath(conflicts))
+		if err := checkOutFiles(ctx, git, conflicts); err != nil {
+			return nil, err
+		}
+		return slices.Collect(maps.Values(filesByPath)), snapshot.SetIndexRecords(ctx, git, stages)
+	}
+	write.finish = func() error { return writeMergeState(context.WithoutCancel(ctx), repo, commit) }
+	return applyWrite(ctx, repo, write)
+}
+
+// labelConflicts names this branch's side HEAD in the markers of paths. It returns the new tree, and its files at paths.
+func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, paths []string) (oid.ID, []gitrepo.File, error) {
+	var files []gitrepo.File
+	var contents [][]byte
+	for _, path := range paths {
+		file, err := repo.LookUpInTree(tree, path)
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		if !file.Mode.IsBlob() {
+			continue
+		}
+		content, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		files, contents = append(files, file), append(contents, oursMarkerPattern.ReplaceAll(content, []byte("$1 HEAD")))
+	}
+	ids, err := repo.WriteObjects(ctx, object.TypeBlob, contents...)
+	if err != nil {
+		return oid.Zero, nil, err
+	}
+	for index, id := range ids {
+		files[index].ID = id
+	}
+	tree, err = repo.ReplaceFiles(ctx, tree, files)
+	return tree, files, err
+}
+
+// listConflictStages returns the index records that make paths unmerged in a merge of theirs into HEAD.
+func listConflictStages(ctx context.Context, repo *gitrepo.Repository, theirs oid.ID, paths []string) ([]string, error) {
+	merge, err := rewrite.MergeCommits(ctx, repo, repo.Head, theirs)
+	if err != nil {
+		return nil, err
+	}
+	stagesByPath := map[string][]string{}
+	for _, record := range merge.Stages {
+		_, path, _ := strings.Cut(record, "\t")
+		stagesByPath[path] = append(stagesByPath[path], record)
+	}
+	var records []string
+	for _, path := range paths {
+		records = append(append(records, "0 "+oid.Zero.String()+"\t"+path), stagesByPath[path]...)
+		if len(stagesByPath[path]) > 0 {
+			continue
+		}
+		// Git's own merge has no conflict at this path.
+		versions, err := repo.LookUpVersions(path, merge.Base, repo.Head, theirs)
+		if err != nil {
+			return nil, err
+		}
+		for index, version := range versions {
+			if !version.IsAbsent() {
+				records = append(records, fmt.Sprintf("%o %s %d\t%s", uint32(version.Mode), version.ID, index+1, path))
+			}
+		}
+	}
+	return records, nil
+}
+
+// writeMergeState writes the files from which "git commit" takes the message and the second parent of draft.
+func writeMergeState(ctx context.Context, repo *gitrepo.Repository, draft *object.Commit) error {
+	files := [][2]string{{"SQUASH_MSG", draft.Message}}
+	if len(draft.Parents) > 1 {
+		files = [][2]string{{"MERGE_MSG", draft.Message}, {"MERGE_MODE", "no-ff"}, {"MERGE_HEAD", gitrepo.FormatIDLines(draft.Parents[1:])}}
+	}
+	for _, file := range files {
+		if err := atomicfile.WriteFile(filepath.Join(repo.GitDirectory, file[0]), []byte(file[1]), 0o666); err != nil {
+			return err
+		}
+	}
+	return errors.Join(repo.Git.Run(ctx, "update-ref", "ORIG_HEAD", repo.Head.String()),
+		recordMergeDraft(repo, draft.Tree, repo.GetMergeHead()))
+}
+
+// CheckStartMerge returns a *BlockedError for the uncommitted changes that are in
+// the way of StartMerge: staged ones, and those to resolvedPaths. PrepareUpdate
+// misses a resolved path that keeps the content of HEAD.
+func CheckStartMerge(ctx context.Context, repo *gitrepo.Repository, resolvedPaths []string) error {
+	changes, err := snapshot.ListChanges(ctx, repo)
+	isResolved := pathspec.MatchFiles(resolvedPaths)
+	blockedPaths := snapshot.ListChangedPaths(changes, func(change snapshot.Change) bool {
+		return change.IsStaged || (!change.IsMissing && isResolved(change.Path))
+	})
+	if len(blockedPaths) > 0 {
+		return &BlockedError{Paths: blockedPaths}
+	}
+	return err
+}

@@ -1,0 +1,72 @@
+package gitrepo
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// MergeFile merges the change from the blob ancestor to theirs into ours, by line.
+// If that conflicts, it returns ours and false.
+func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File) (_ File, isMerged bool, _ error) {
+	switch {
+	case theirs.ID == ancestor || theirs.ID == ours.ID:
+		return ours, true, nil
+	case ours.ID == ancestor:
+		return theirs, true, nil
+	case ancestor.IsZero() || !ours.Mode.IsRegular() || !theirs.Mode.IsRegular():
+		return ours, false, nil
+	}
+	directory, err := os.MkdirTemp("", "git-causal-")
+	if err != nil {
+		return ours, false, err
+	}
+	defer os.RemoveAll(directory)
+	var paths []string
+	for index, id := range []oid.ID{ours.ID, ancestor, theirs.ID} {
+		content, err := repo.Objects.Read(repo.Git, id, object.TypeBlob)
+		if err != nil {
+			return ours, false, err
+		}
+		paths = append(paths, filepath.Join(directory, strconv.Itoa(index)))
+		if err := os.WriteFile(paths[index], content, 0o600); err != nil {
+			return ours, false, err
+		}
+	}
+	// The result replaces the first file. Git fails for a conflict and for binary content.
+	err = repo.Git.Run(ctx, append([]string{"merge-file", "--quiet", "--"}, paths...)...)
+	if _, isGitError := errors.AsType[*gitcli.Error](err); isGitError {
+		return ours, false, ctx.Err()
+	}
+	if err != nil {
+		return ours, false, err
+	}
+	ids, err := repo.HashFiles(ctx, paths[:1], "-w", "--no-filters")
+	if err != nil {
+		return ours, false, err
+	}
+	return File{Path: ours.Path, Mode: ours.Mode, ID: ids[0]}, true, nil
+}
+
+// MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.
+// A chain orders only contents, so the revision of a link can have an outdated bit.
+func (repo *Repository) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
+	if !file.Mode.IsRegular() {
+		return file, nil
+	}
+	versions, err := repo.LookUpVersions(file.Path, base, ours, theirs)
+	if err != nil || slices.ContainsFunc(versions, func(version File) bool { return !version.Mode.IsRegular() }) {
+		return file, err
+	}
+	if index := slices.IndexFunc(versions, func(version File) bool { return version.Mode != versions[0].Mode }); index >= 0 {
+		file.Mode = versions[index].Mode
+	}
+	return file, nil
+}

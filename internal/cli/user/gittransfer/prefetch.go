@@ -1,0 +1,146 @@
+package gittransfer
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// prefetchedFileName is in the Git directory. It has a cone, and then the tips whose blobs in that cone were fetched.
+const prefetchedFileName = "causal-prefetched"
+
+// IsBlobless reports a partial clone that has every commit and tree, and fetches blobs on demand.
+func IsBlobless(repo *gitrepo.Repository) bool {
+	return strings.HasPrefix(repo.Config.Get("remote."+repo.Remote+".partialclonefilter"), "blob:")
+}
+
+// ListLocalTips returns the commits of the local branches.
+func ListLocalTips(ctx context.Context, repo *gitrepo.Repository) ([]oid.ID, error) {
+	return gitrepo.ReadIDs(ctx, repo.Git, "for-each-ref", "--format=%(objectname)", "refs/heads/")
+}
+
+// PrefetchBlobs fetches the blobs that a checkout of any of tips needs, since Git looks for them only after it has
+// deleted the files that the checkout removes. It returns the tips that are in the clone, and ignores the others.
+func PrefetchBlobs(ctx context.Context, repo *gitrepo.Repository, cone pathspec.Cone, tips []oid.ID) (isPrefetched map[oid.ID]bool, err error) {
+	recordPath, header := filepath.Join(repo.GitDirectory, prefetchedFileName), strings.Join(cone, "\x00")+"\x00\n"
+	isPrefetched, newTips := map[oid.ID]bool{}, []oid.ID{}
+	wasPrefetched := readPrefetchedTips(recordPath, header)
+	for _, tip := range tips {
+		if wasPrefetched[tip] {
+			isPrefetched[tip] = true
+		} else {
+			newTips = append(newTips, tip)
+		}
+	}
+	isLocal, err := repo.FindLocalObjects(ctx, newTips, "--no-walk")
+	if err != nil || len(isLocal) == 0 {
+		return isPrefetched, err
+	}
+	targets := slices.Collect(maps.Keys(isLocal))
+	// libgit2 opens only whole checkouts. It cannot fetch a blob, and its users show the last commit's diff.
+	if slices.Equal(cone, pathspec.Cone{""}) {
+		for tip := range isLocal {
+			commit, err := repo.ReadCommit(tip)
+			if err != nil {
+				return nil, err
+			}
+			targets = append(targets, commit.Parents...)
+		}
+	}
+	files, err := ListCheckoutFiles(repo, cone, repo.Head, targets...)
+	if err != nil {
+		return nil, err
+	}
+	if err := FetchMissingBlobs(ctx, repo, files); err != nil {
+		return nil, err
+	}
+	maps.Copy(isPrefetched, isLocal)
+	// A torn write only repeats work.
+	content := header + gitrepo.FormatIDLines(slices.Collect(maps.Keys(isPrefetched)))
+	return isPrefetched, atomicfile.WriteFile(recordPath, []byte(content), 0o666)
+}
+
+// readPrefetchedTips returns none if the file is absent, malformed or for another cone.
+func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
+	content, _ := os.ReadFile(recordPath)
+	isPrefetched := map[oid.ID]bool{}
+	if lines, hasHeader := strings.CutPrefix(string(content), header); hasHeader {
+		tips, _ := gitrepo.ParseIDs(lines)
+		for _, tip := range tips {
+			isPrefetched[tip] = true
+		}
+	}
+	return isPrefetched
+}
+
+func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) error {
+	blobs := make([]oid.ID, len(files))
+	for index, file := range files {
+		blobs[index] = file.ID
+	}
+	isLocal, err := repo.FindLocalObjects(ctx, blobs, "--objects")
+	if err != nil {
+		return err
+	}
+	blobs = slices.DeleteFunc(blobs, func(blob oid.ID) bool { return isLocal[blob] })
+	// Without negotiation the server cannot take a blob for present because a commit is.
+	if len(blobs) == 0 || (canFetchDirectly(repo) && fetchPack(ctx, repo, blobs, nil) == nil) {
+		return nil
+	}
+	return runFetch(ctx, repo, WithProgress(repo).WithSetting("fetch.negotiationAlgorithm", "noop"), nil, blobs)
+}
+
+// PrefetchDifferences fetches the blobs that a checkout of differences writes. Git would start five processes for it.
+func PrefetchDifferences(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference) {
+	if !canFetchDirectly(repo) {
+		return
+	}
+	// After any failure the checkout fetches them.
+	if files, err := selectCheckedOut(ctx, repo, differences); err == nil {
+		_ = FetchMissingBlobs(ctx, repo, files)
+	}
+}
+
+// selectCheckedOut returns the new versions in differences that are in the cone.
+func selectCheckedOut(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference) ([]gitrepo.File, error) {
+	cone, err := pathspec.ReadCone(ctx, repo)
+	var files []gitrepo.File
+	for _, difference := range differences {
+		if difference.New.Mode.IsBlob() && cone.HasFile(difference.New.Path) {
+			files = append(files, difference.New)
+		}
+	}
+	return files, err
+}
+
+// ListCheckoutFiles returns the files in cone that a checkout of any of targets writes over one of source.
+// It reads each version of a directory once, however many targets have it.
+func ListCheckoutFiles(repo *gitrepo.Repository, cone pathspec.Cone, source oid.ID, targets ...oid.ID) ([]gitrepo.File, error) {
+	sourceTree, err := repo.GetTreeID(source)
+	if err != nil {
+		return nil, err
+	}
+	walk := pathspec.CheckoutWalk{
+		Repo: repo, Cone: cone, IsSeen: map[gitrepo.File]bool{}, SourceTrees: map[string]oid.ID{"": sourceTree},
+	}
+	walk.IsSeen[gitrepo.File{Mode: object.ModeTree, ID: sourceTree}] = true
+	for _, target := range targets {
+		tree, err := repo.GetTreeID(target)
+		if err != nil {
+			return nil, err
+		}
+		if err := walk.VisitEntry(gitrepo.File{Mode: object.ModeTree, ID: tree}); err != nil {
+			return nil, err
+		}
+	}
+	return walk.Files, nil
+}

@@ -1,0 +1,140 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// KeptKind is the prefix of the kept refs that have one cause.
+type KeptKind string
+
+// Kinds of a KeptRef.
+const (
+	// KeptProvisional marks a push that one replica accepted without a majority.
+	KeptProvisional KeptKind = "refs/causal/provisional/"
+	// KeptLost marks commits that a restore removed from the server.
+	KeptLost KeptKind = "refs/causal/lost/"
+	// KeptArchived marks commits that need no further action, and of which the clone may have the only copy.
+	KeptArchived KeptKind = "refs/causal/archived/"
+)
+
+// keptPrefix starts every KeptKind.
+const keptPrefix = "refs/causal/"
+
+// keptIDLength is the number of hexadecimal digits of the commit in the name of a KeptRef.
+const keptIDLength = 12
+
+// KeptRef protects commits that the server reported as saved on a branch from
+// fetches, rebases and garbage collection.
+type KeptRef struct {
+	Kind   KeptKind
+	Branch string
+	Commit oid.ID
+}
+
+// GetName returns the full name of the ref.
+func (k KeptRef) GetName() string {
+	return string(k.Kind) + k.Commit.String()[:keptIDLength] + "/" + k.Branch
+}
+
+// ListKeptRefs returns the kept refs that are not archived.
+func ListKeptRefs(ctx context.Context, git gitcli.Runner) ([]KeptRef, error) {
+	output, err := git.Read(
+		ctx,
+		"for-each-ref",
+		"--format=%(objectname) %(refname)",
+		string(KeptProvisional),
+		string(KeptLost),
+	)
+	if err != nil {
+		return nil, err
+	}
+	var refs []KeptRef
+	for line := range strings.Lines(output) {
+		id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		kept := KeptRef{Kind: KeptLost}
+		if strings.HasPrefix(name, string(KeptProvisional)) {
+			kept.Kind = KeptProvisional
+		}
+		if kept.Commit, err = oid.Parse(id); err != nil {
+			return nil, err
+		}
+		_, kept.Branch, _ = strings.Cut(strings.TrimPrefix(name, string(kept.Kind)), "/")
+		if kept.GetName() == name {
+			refs = append(refs, kept)
+		}
+	}
+	return refs, nil
+}
+
+// MayHaveKeptRefs starts no process. If it reports false, ListKeptRefs would return none.
+func MayHaveKeptRefs(repo *gitrepo.Repository) bool {
+	_, looseError := os.Stat(filepath.Join(repo.CommonDirectory, filepath.FromSlash(keptPrefix)))
+	packed, packedError := os.ReadFile(filepath.Join(repo.CommonDirectory, "packed-refs"))
+	return repo.Config.Get("extensions.refstorage") != "" || !errors.Is(looseError, fs.ErrNotExist) ||
+		(packedError != nil && !errors.Is(packedError, fs.ErrNotExist)) || bytes.Contains(packed, []byte(keptPrefix))
+}
+
+// KeepProvisionalPush creates the kept ref for a provisional push of revision to branch.
+func KeepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, branch string) error {
+	commit, err := gitrepo.ReadID(ctx, git, "rev-parse", "--verify", "--end-of-options", revision+"^{commit}")
+	if err != nil {
+		return err
+	}
+	kept := KeptRef{Kind: KeptProvisional, Branch: branch, Commit: commit}
+	return gitrepo.WriteRefs(ctx, git, map[string]oid.ID{kept.GetName(): commit})
+}
+
+// ListFollowers maps each server branch to the local branches that have its name or have it as their upstream.
+func ListFollowers(ctx context.Context, repo *gitrepo.Repository) (map[string][]string, error) {
+	output, err := repo.Git.Read(ctx, "for-each-ref", "--format=%(refname:strip=2)", "refs/heads/")
+	followers := map[string][]string{}
+	for line := range strings.Lines(output) {
+		branch := strings.TrimSuffix(line, "\n")
+		followers[branch] = append(followers[branch], branch)
+		if upstream := repo.GetUpstream(branch); upstream != "" && upstream != branch {
+			followers[upstream] = append(followers[upstream], branch)
+		}
+	}
+	return followers, err
+}
+
+// ListEarlierTips returns up to maxCount commits from the reflog of a remote-tracking ref, newest first.
+func ListEarlierTips(ctx context.Context, repo *gitrepo.Repository, branch string, maxCount int) ([]oid.ID, error) {
+	return gitrepo.ReadIDs(
+		ctx,
+		repo.Git,
+		"rev-list",
+		"--walk-reflogs",
+		"--max-count="+strconv.Itoa(maxCount),
+		repo.GetTrackingRef(branch),
+		"--",
+	)
+}
+
+// ClearTrackingReflogs empties the reflogs of remote-tracking refs. "git pull --rebase"
+// drops every local commit that is in the reflog of its upstream and no longer on that branch.
+func ClearTrackingReflogs(ctx context.Context, repo *gitrepo.Repository, branches []string) error {
+	const batchSize = 25 // Ref names of 1,024 bytes then fit in a command line on Windows.
+	for batch := range slices.Chunk(branches, batchSize) {
+		arguments := []string{"reflog", "expire", "--expire=all"}
+		for _, branch := range batch {
+			arguments = append(arguments, repo.GetTrackingRef(branch))
+		}
+		if err := repo.Git.Run(ctx, arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

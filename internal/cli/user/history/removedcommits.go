@@ -1,0 +1,75 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
+// once had, and that neither it nor that of one of trunks has now. tip is the current value of that ref.
+func ListRemovedCommits(ctx context.Context, repo *gitrepo.Repository, commit, tip oid.ID, trunks ...string) ([]oid.ID, error) {
+	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	// A clone writes no entry, so its tip is only the old value of the first. Git fails if that entry created the ref.
+	clonedTip, _ := repo.ResolveCommit(ctx, fmt.Sprintf("%s@{%d}", repo.GetTrackingRef(repo.Branch), len(earlierTips)))
+	var exclusions strings.Builder
+	for _, earlierTip := range slices.DeleteFunc(append(earlierTips, clonedTip), oid.ID.IsZero) {
+		exclusions.WriteString("^" + earlierTip.String() + "\n")
+	}
+	revisionRange := tip.String() + ".." + commit.String()
+	newCommits, err := gitrepo.ReadIDs(ctx, repo.Git.WithInput(exclusions.String()), "rev-list", revisionRange, "--stdin")
+	if err != nil {
+		return nil, err
+	}
+	if added, err := repo.ListCommits(ctx, revisionRange); err != nil || len(added) == len(newCommits) {
+		return nil, err
+	}
+	isNew := make(map[oid.ID]bool, len(newCommits))
+	for _, id := range newCommits {
+		isNew[id] = true
+	}
+	arguments := []string{"--ignore-missing", revisionRange}
+	for _, trunk := range trunks {
+		arguments = append(arguments, "^"+repo.GetTrackingRef(trunk))
+	}
+	unlanded, err := repo.ListCommits(ctx, arguments...)
+	return slices.DeleteFunc(unlanded, func(id oid.ID) bool { return isNew[id] }), err
+}
+
+// HasMergeWithOwnChanges reports a merge in excluded..commit with a change that none of its parents has. A rebase drops it.
+func HasMergeWithOwnChanges(ctx context.Context, repo *gitrepo.Repository, excluded, commit oid.ID) (bool, error) {
+	merges, err := repo.ListCommits(ctx, "--merges", excluded.String()+".."+commit.String())
+	if err != nil {
+		return false, err
+	}
+	patch, err := repo.Git.WithInput(gitrepo.FormatIDLines(merges)).Read(ctx, "diff-tree", "--stdin", "--cc", "--no-commit-id")
+	return strings.TrimSpace(patch) != "", err
+}
+
+// JoinCommits creates a commit, on no branch, that descends from each of commits and has the tree of the first.
+func JoinCommits(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID) (oid.ID, error) {
+	isParent := map[oid.ID]bool{}
+	for _, id := range commits {
+		commit, err := repo.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		for _, parent := range commit.Parents {
+			isParent[parent] = true
+		}
+	}
+	tree, err := repo.GetTreeID(commits[0])
+	if err != nil {
+		return oid.Zero, err
+	}
+	parents := slices.DeleteFunc(slices.Clone(commits), func(id oid.ID) bool { return isParent[id] })
+	return repo.CreateTemporaryCommit(ctx, tree, "Join the commits that a rebase omits\n", parents...)
+}

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// CommitSummary describes a commit without its files.
+type CommitSummary struct {
+	ID             oid.ID
+	Parents        []oid.ID
+	AuthorName     string
+	CommitterEmail string
+	Subject        string
+}
+
+// SummarizeCommits returns the ancestors of tips that are not ancestors of excluded,
+// newest first. A negative maxCount means no limit.
+func SummarizeCommits(ctx context.Context, repo *gitrepo.Repository, tips, excluded []oid.ID, maxCount int) ([]CommitSummary, error) {
+	const fieldCount = 5
+	if len(tips) == 0 {
+		return nil, nil
+	}
+	var input strings.Builder
+	for _, tip := range tips {
+		input.WriteString(tip.String() + "\n")
+	}
+	for _, commit := range excluded {
+		input.WriteString("^" + commit.String() + "\n")
+	}
+	output, err := repo.Git.WithInput(input.String()).
+		Read(ctx, "log", "--stdin", "-z", "--no-show-signature", "--no-use-mailmap",
+			"--max-count="+strconv.Itoa(maxCount), "--format=%H%x00%P%x00%an%x00%ce%x00%s")
+	if err != nil {
+		return nil, err
+	}
+	var summaries []CommitSummary
+	for fields := range slices.Chunk(gitcli.SplitFields(output), fieldCount) {
+		ids, err := gitrepo.ParseIDs(fields[0] + " " + fields[1])
+		if err != nil || len(fields) < fieldCount {
+			return nil, err
+		}
+		summaries = append(summaries, CommitSummary{
+			ID: ids[0], Parents: ids[1:], AuthorName: fields[2], CommitterEmail: fields[3], Subject: fields[4],
+		})
+	}
+	return summaries, nil
+}
+
+// GetCommitterEmail returns the address that this clone's commits get.
+func GetCommitterEmail(ctx context.Context, repo *gitrepo.Repository) (string, error) {
+	identity, err := repo.Git.Read(ctx, "var", "GIT_COMMITTER_IDENT")
+	_, rest, _ := strings.Cut(identity, "<")
+	email, _, _ := strings.Cut(rest, ">")
+	return email, err
+}
+
+// DiffWithParent returns the differences between commit and its first parent.
+func DiffWithParent(ctx context.Context, repo *gitrepo.Repository, commit oid.ID) ([]gitrepo.Difference, error) {
+	parsed, err := repo.ReadCommit(commit)
+	if err != nil {
+		return nil, err
+	}
+	return repo.Diff(ctx, gitrepo.GetFirst(parsed.Parents), commit)
+}
+
+// ListPathsChangedByUnpushed returns the paths that the unpushed ancestors of tip change, once each.
+func ListPathsChangedByUnpushed(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) ([]string, error) {
+	output, err := repo.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature",
+		"--diff-merges=first-parent", "-z", tip.String(), "--not", "--remotes="+repo.Remote, "--")
+	return slices.Compact(slices.Sorted(slices.Values(gitcli.SplitFields(output)))), err
+}

@@ -1,0 +1,146 @@
+package lfsfiles
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// TrackWithLFS returns the attributes files with which commit would check out those of paths
+// through Git LFS that their source does. pathsBySource lists paths by the commit that they come from.
+//
+// Each file gets a line of its own, because the source's pattern would also match the
+// files that commit has outside LFS. The line is the first in the file's own directory,
+// where it outranks the parent directories and conflicts with no line that is appended later.
+func TrackWithLFS(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, pathsBySource map[oid.ID][]string) ([]gitrepo.File, error) {
+	linesByDirectory := map[string][]string{}
+	for source, paths := range pathsBySource {
+		untracked, err := listLosingLFS(ctx, repo, source, commit, paths)
+		if err != nil {
+			return nil, err
+		}
+		for _, filePath := range untracked {
+			directory, _ := path.Split(filePath)
+			line := FormatAttributesPattern(filePath) + " " + LFSAttributes + "\n"
+			linesByDirectory[directory] = append(linesByDirectory[directory], line)
+		}
+	}
+	var files []gitrepo.File
+	for _, directory := range slices.Sorted(maps.Keys(linesByDirectory)) {
+		slices.Sort(linesByDirectory[directory])
+		text := strings.Join(linesByDirectory[directory], "")
+		file, err := prependText(ctx, repo, commit, directory+gitattr.FileName, text)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+// LFSAttributes are those that "git lfs track" assigns.
+const LFSAttributes = "filter=lfs diff=lfs merge=lfs -text"
+
+// FormatAttributesPattern returns the pattern that matches only filePath, in an attributes file of its directory.
+func FormatAttributesPattern(filePath string) string {
+	return strings.TrimSuffix(gitrepo.QuoteLine("/"+patternEscaper.Replace(path.Base(filePath))), "\n")
+}
+
+var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
+
+// listLosingLFS returns those of paths that have the LFS filter in source and not in target.
+// It starts no process if the two have the same attributes files.
+func listLosingLFS(ctx context.Context, repo *gitrepo.Repository, source, target oid.ID, paths []string) ([]string, error) {
+	var sourceFiles, targetFiles []gitrepo.File
+	for _, attributesPath := range ListAttributesPaths(paths) {
+		versions, err := repo.LookUpVersions(attributesPath, source, target)
+		if err != nil {
+			return nil, err
+		}
+		sourceFiles, targetFiles = append(sourceFiles, versions[0]), append(targetFiles, versions[1])
+	}
+	if slices.Equal(sourceFiles, targetFiles) {
+		return nil, nil
+	}
+	untracked, err := SelectByFilter(ctx, repo, targetFiles, paths, false)
+	if err != nil || len(untracked) == 0 {
+		return nil, err
+	}
+	return SelectByFilter(ctx, repo, sourceFiles, untracked, true)
+}
+
+// ListAttributesPaths returns the paths at which an attributes file would apply to one of paths.
+func ListAttributesPaths(paths []string) (attributesPaths []string) {
+	isVisited := map[string]bool{}
+	for _, filePath := range paths {
+		for directory := gitrepo.GetParent(filePath); !isVisited[directory]; directory = gitrepo.GetParent(directory) {
+			isVisited[directory] = true
+			attributesPaths = append(attributesPaths, gitrepo.JoinPath(directory, gitattr.FileName))
+		}
+	}
+	return attributesPaths
+}
+
+// SelectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.
+func SelectByFilter(
+	ctx context.Context, repo *gitrepo.Repository, attributesFiles []gitrepo.File, paths []string, hasLFS bool,
+) ([]string, error) {
+	directory, err := os.MkdirTemp("", "git-causal-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	// Before Git 2.40, check-attr reads another tree's attributes only from an index.
+	git := repo.Git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index")).
+		WithSetting("core.sparseCheckout", "false")
+	var entries []string
+	for _, file := range attributesFiles {
+		if file.Mode.IsRegular() {
+			entries = append(entries, "100644 "+file.ID.String()+"\t"+file.Path)
+		}
+	}
+	if err := git.WithInput(gitcli.JoinFields(entries)).Run(ctx, "update-index", "-z", "--index-info"); err != nil {
+		return nil, err
+	}
+	git = git.WithInput(gitcli.JoinFields(paths))
+	output, err := git.Read(ctx, "check-attr", "--cached", "-z", "--stdin", "filter")
+	var selected []string
+	// Each record has a path, an attribute and a value.
+	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {
+		if len(record) == 3 && (record[2] == "lfs") == hasLFS {
+			selected = append(selected, record[0])
+		}
+	}
+	return selected, err
+}
+
+// prependText stores the file at filePath in commit, which may be absent, with text at its start.
+func prependText(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, filePath, text string) (gitrepo.File, error) {
+	const byteOrderMark = "\ufeff"
+	file, err := repo.LookUpFile(commit, filePath)
+	if err != nil {
+		return gitrepo.File{}, err
+	}
+	if file.Mode.IsRegular() {
+		content, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+		if err != nil {
+			return gitrepo.File{}, err
+		}
+		text += strings.TrimPrefix(string(content), byteOrderMark)
+	}
+	ids, err := repo.WriteObjects(ctx, object.TypeBlob, []byte(text))
+	if err != nil {
+		return gitrepo.File{}, err
+	}
+	return gitrepo.File{Path: file.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+}

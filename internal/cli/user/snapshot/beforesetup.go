@@ -1,0 +1,111 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// RecordEditsBeforeSetup records the unseen versions that were replaced while the clone had no index hook.
+// Staging has erased the index's evidence, so it takes each edit for unseen that no fact proves to be based on its version.
+func RecordEditsBeforeSetup(ctx context.Context, repo *gitrepo.Repository) error {
+	if repo.Head.IsZero() {
+		return nil
+	}
+	found, err := findEditsOfAbsentContent(ctx, repo)
+	if err == nil {
+		err = addUnrecordedResolutions(ctx, repo, found)
+	}
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	return updateUnseenVersions(repo, func(versions unseenVersions) error {
+		maps.Copy(found, versions)
+		maps.Copy(versions, found)
+		return nil
+	})
+}
+
+// findEditsOfAbsentContent returns the versions that a staged or unpushed edit replaces outside
+// the sparse checkout, or whose LFS object the clone lacks.
+func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (unseenVersions, error) {
+	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
+	if err != nil {
+		return nil, err
+	}
+	edits, err := listOwnEdits(ctx, repo, ListFilePaths(staged), repo.Head)
+	if err != nil {
+		return nil, err
+	}
+	edits = slices.DeleteFunc(edits, func(edit gitrepo.Difference) bool {
+		return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 || edit.New.ID == edit.Old.ID
+	})
+	replaced := make([]gitrepo.File, len(edits))
+	for index, edit := range edits {
+		replaced[index] = edit.Old
+	}
+	cone, err := pathspec.ReadCone(ctx, repo)
+	if errors.Is(err, pathspec.ErrSparsePatterns) {
+		cone = pathspec.Cone{""}
+	} else if err != nil {
+		return nil, err
+	}
+	_, pointers, err := selectLocalBlobs(ctx, repo, replaced)
+	found := unseenVersions{}
+	for _, edit := range edits {
+		pointer, isPointer := pointers[edit.Old.ID]
+		if IsSparse(repo) && !cone.HasFile(edit.Old.Path) || isPointer && pointer.Size > 0 && !lfsfiles.GetLFSStore(repo).HasObject(pointer) {
+			found[GetVersion(edit.Old)] = unseenVersion{EditID: edit.New.ID}
+		}
+	}
+	return found, err
+}
+
+// addUnrecordedResolutions adds the incoming version of each unmergeable file that an unpushed merge gives new content.
+// That content may be an uncommitted edit from before the merge, which Git has left in place at the conflict.
+func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, versions unseenVersions) error {
+	merges, err := history.ListUnpushed(ctx, repo, repo.Head, "--merges")
+	if err != nil {
+		return err
+	}
+	for _, merge := range merges {
+		// With "-c", Git lists only the files that differ from every parent.
+		output, err := repo.Git.Read(ctx, "diff-tree", "-r", "-c", "-z", "--name-only", "--no-commit-id", merge.String())
+		if err != nil {
+			return err
+		}
+		if err := addResolutions(ctx, repo, merge, gitcli.SplitFields(output), versions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID, paths []string, versions unseenVersions) error {
+	commit, err := repo.ReadCommit(merge)
+	if err != nil {
+		return err
+	}
+	isUnmergeable, err := FindUnmergeableOnDisk(ctx, repo, paths)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		files, err := repo.LookUpVersions(path, merge, commit.Parents[1])
+		if err != nil {
+			return err
+		}
+		if merged, incoming := files[0], files[1]; isUnmergeable[path] && !merged.IsAbsent() && !incoming.IsAbsent() {
+			versions[GetVersion(incoming)] = unseenVersion{EditID: merged.ID, IsSeen: true}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package snapshot
+
+import (
+	"context"
+	"os"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/conversion"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// FindCorruptions returns, by path, the conversions that would change the binary working files among paths.
+func FindCorruptions(ctx context.Context, repo *gitrepo.Repository, paths []string) (map[string]conversion.Corruption, error) {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !IsBinaryOnDisk(repo, path) })
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	arguments := append([]string{"check-attr", "-z", "--stdin", "filter"}, conversion.AttributeNames...)
+	output, err := repo.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	corruptions := map[string]conversion.Corruption{}
+	// Each path has one record of the form (path, attribute, value) for each attribute.
+	for fields := range slices.Chunk(gitcli.SplitFields(output), 3*(1+len(conversion.AttributeNames))) {
+		attributes := conversion.Attributes{}
+		for record := range slices.Chunk(fields, 3) {
+			attributes[record[1]] = record[2]
+		}
+		// Git converts the output of a filter, such as an LFS pointer, and not the file.
+		if key := "filter." + attributes["filter"]; repo.Config.Get(key+".clean")+repo.Config.Get(key+".process") != "" {
+			continue
+		}
+		corruption, err := findFileCorruption(repo.GetAbsolutePath(fields[0]), attributes)
+		if err != nil {
+			return nil, err
+		}
+		if corruption.Attributes != "" {
+			corruptions[fields[0]] = corruption
+		}
+	}
+	return corruptions, nil
+}
+
+func findFileCorruption(absolutePath string, attributes conversion.Attributes) (conversion.Corruption, error) {
+	file, err := os.Open(absolutePath)
+	if err != nil {
+		return conversion.Corruption{}, err
+	}
+	defer file.Close()
+	return conversion.FindCorruption(attributes, file)
+}
+
+// ListConvertedFiles returns the binary working files among paths whose staged version has other line ends.
+// An attribute that has since been corrected leaves such a version, and Git takes the file for unchanged.
+func ListConvertedFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]string, error) {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !IsBinaryOnDisk(repo, path) })
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	staged, err := ReadStagedFiles(ctx, repo, paths)
+	return ListFilePaths(slices.DeleteFunc(staged, func(file gitrepo.File) bool {
+		return !file.Mode.IsRegular() || compareWorkingFile(repo, file) != conversion.EqualWithoutCR
+	})), err
+}
+
+// storeUnconvertedFiles gives each edited file that a conversion would corrupt a blob with exactly its bytes.
+// The caller may then replace the working file.
+func storeUnconvertedFiles(ctx context.Context, repo *gitrepo.Repository, files []LocalVersions) error {
+	workingByPath := map[string]*gitrepo.File{}
+	var paths []string
+	for index, file := range files {
+		if file.Working.Mode.IsRegular() && file.Working.ID != file.Committed.ID {
+			workingByPath[file.Working.Path], paths = &files[index].Working, append(paths, file.Working.Path)
+		}
+	}
+	corruptions, err := FindCorruptions(ctx, repo, paths)
+	if len(corruptions) == 0 {
+		return err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return corruptions[path].Attributes == "" })
+	ids, err := repo.HashFiles(ctx, paths, "-w", "--no-filters")
+	for index, id := range ids {
+		workingByPath[paths[index]].ID = id
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+package snapshot
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"os"
+	"slices"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Draft describes an unpushed commit, or content that is in no commit.
+type Draft struct {
+	ID      oid.ID
+	Parents []oid.ID
+	Message string
+	// Changes are all differences from the parent with the index BaseParent.
+	Changes    []DraftChange
+	BaseParent int
+}
+
+// DraftChange is a file in a Draft, with what the server would read from its content.
+type DraftChange struct {
+	gitrepo.File
+	IsOpaque               bool
+	RedirectorTarget, GUID string
+}
+
+// ListDrafts returns the unpushed ancestors of tips, parents first. A tip may be zero.
+func ListDrafts(ctx context.Context, repo *gitrepo.Repository, tips ...oid.ID) ([]Draft, error) {
+	tips = slices.DeleteFunc(slices.Clone(tips), oid.ID.IsZero)
+	if len(tips) == 0 {
+		return nil, nil
+	}
+	var otherTips []string
+	for _, tip := range tips[1:] {
+		otherTips = append(otherTips, tip.String())
+	}
+	commits, err := history.ListUnpushed(ctx, repo, tips[0], otherTips...)
+	drafts := make([]Draft, len(commits))
+	for index := 0; err == nil && index < len(commits); index++ {
+		drafts[index], err = describeCommit(ctx, repo, commits[index])
+	}
+	return drafts, err
+}
+
+func describeCommit(ctx context.Context, repo *gitrepo.Repository, id oid.ID) (Draft, error) {
+	if cached, isCached := repo.Objects.Drafts.Load(id); isCached {
+		return cached.(Draft), nil
+	}
+	commit, err := repo.ReadCommit(id)
+	if err != nil {
+		return Draft{}, err
+	}
+	draft, err := DescribeTree(ctx, repo, commit.Tree, commit.Parents...)
+	draft.ID, draft.Message = id, commit.Message
+	if err == nil {
+		repo.Objects.Drafts.Store(id, draft)
+	}
+	return draft, err
+}
+
+// DescribeTree returns a draft without an id that has tree and parents. Its changes are from the
+// parent with the fewest, so a merge of a busy trunk is as small as the branch's own work.
+func DescribeTree(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, parents ...oid.ID) (Draft, error) {
+	draft := Draft{Parents: parents}
+	differences, err := repo.Diff(ctx, gitrepo.GetFirst(parents), tree)
+	for index := 1; err == nil && index < len(parents); index++ {
+		var candidate []gitrepo.Difference
+		candidate, err = repo.Diff(ctx, parents[index], tree)
+		if len(candidate) < len(differences) {
+			draft.BaseParent, differences = index, candidate
+		}
+	}
+	if err != nil {
+		return draft, err
+	}
+	files := make([]gitrepo.File, len(differences))
+	for index, difference := range differences {
+		files[index] = difference.New
+	}
+	draft.Changes, err = DescribeFiles(ctx, repo, files)
+	return draft, err
+}
+
+// DescribeFiles reads each of files from its blob if the clone has that, and otherwise from the working tree.
+// It downloads nothing: the server has what the clone has not.
+func DescribeFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]DraftChange, error) {
+	isReadable, err := repo.FindSmallBlobs(ctx, files, chain.MaxSidecarSize)
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]DraftChange, len(files))
+	var unreadablePaths []string
+	for index, file := range files {
+		changes[index].File = file
+		switch {
+		case !file.Mode.IsRegular():
+		case isReadable[file.ID]:
+			err = describeBlob(repo, &changes[index])
+		default:
+			unreadablePaths = append(unreadablePaths, file.Path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	isInLFS, err := FindLFSPaths(ctx, repo, unreadablePaths)
+	for index, file := range files {
+		if isStoredInLFS, isUnreadable := isInLFS[file.Path]; isUnreadable {
+			changes[index].IsOpaque = isStoredInLFS || IsBinaryOnDisk(repo, file.Path)
+			changes[index].addEvidence(func(maxSize int64) []byte { return ReadSmallWorkingFile(repo, file.Path, maxSize) })
+		}
+	}
+	return changes, err
+}
+
+func describeBlob(repo *gitrepo.Repository, change *DraftChange) error {
+	content, err := repo.Objects.Read(repo.Git, change.ID, object.TypeBlob)
+	pointer, isPointer := lfspointer.Parse(content)
+	change.IsOpaque = isPointer || isBinary(bufio.NewReaderSize(bytes.NewReader(content), binaryProbeSize))
+	change.addEvidence(func(maxSize int64) []byte {
+		if !isPointer {
+			return content
+		}
+		if pointer.Size > maxSize {
+			return nil
+		}
+		stored, _ := os.ReadFile(lfsfiles.GetLFSStore(repo).GetPath(pointer)) // An object that is not here came from the server.
+		return stored
+	})
+	return err
+}
+
+func (d *DraftChange) addEvidence(readContent func(maxSize int64) []byte) {
+	switch {
+	case evidence.CanBeRedirector(d.Path):
+		d.RedirectorTarget, _ = evidence.ParseRedirector(readContent(evidence.MaxRedirectorSize))
+	case chain.CanHaveGUID(d.Path):
+		d.GUID, _ = evidence.ParseGUID(readContent(chain.MaxSidecarSize))
+	}
+}
+
+// FindLFSPaths has, for each of paths, whether the local attributes store it in LFS.
+func FindLFSPaths(ctx context.Context, repo *gitrepo.Repository, paths []string) (map[string]bool, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	output, err := repo.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "filter")
+	isInLFS := map[string]bool{}
+	// Each path has a record of the form (path, attribute, value).
+	for fields := range slices.Chunk(gitcli.SplitFields(output), 3) {
+		isInLFS[fields[0]] = fields[len(fields)-1] == "lfs"
+	}
+	return isInLFS, err
+}

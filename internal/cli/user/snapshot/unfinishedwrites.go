@@ -1,0 +1,45 @@
+package snapshot
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Git overwrites files long after it has checked them, leaves them missing or truncated if it stops, and
+// can exit with 0 after a failed write. So it never writes the working tree of a finished clone. It writes an empty
+// temporary tree and a copy of the index, and applyWrite renames the results into the working copy.
+
+// Entries of the Git directory.
+const (
+	WriteDirectoryName = "causal-write"
+	writeLockName      = "causal-write.lock"
+	// unfinishedWritesName has one line for each tree whose files a killed command may have partly installed.
+	unfinishedWritesName = "causal-write.unfinished"
+)
+
+func NewWriteLock(repo *gitrepo.Repository) *flock.Flock {
+	return flock.New(filepath.Join(repo.GitDirectory, writeLockName), flock.SetPermissions(0o666))
+}
+
+func ReadUnfinishedWrites(repo *gitrepo.Repository) ([]oid.ID, error) {
+	content, err := os.ReadFile(filepath.Join(repo.GitDirectory, unfinishedWritesName))
+	if err != nil {
+		return nil, gitrepo.IgnoreAbsence(err)
+	}
+	return gitrepo.ParseIDs(string(content))
+}
+
+func StoreUnfinishedWrites(repo *gitrepo.Repository, trees []oid.ID) error {
+	path := filepath.Join(repo.GitDirectory, unfinishedWritesName)
+	if trees = slices.DeleteFunc(slices.Clone(trees), oid.ID.IsZero); len(trees) == 0 {
+		return gitrepo.IgnoreAbsence(os.Remove(path))
+	}
+	return atomicfile.WriteFile(path, []byte(gitrepo.FormatIDLines(trees)), 0o666)
+}
