@@ -11,7 +11,7 @@
 //     of all spaces, a trailing comment, or "lockable" in another letter case.
 //     Git would leave its files unprotected.
 //
-// FilterMatcher evaluates the attribute filter, without those differences.
+// FilterMatcher evaluates the attribute filter, and Resolver any attribute of a clone, without those differences.
 package gitattr
 
 import (
@@ -86,13 +86,26 @@ type dialect struct {
 	names []string
 	// isExact turns off the package's differences from Git.
 	isExact bool
+	// ignoresCase makes an exact dialect fold ASCII letters, as core.ignoreCase does.
+	ignoresCase bool
 }
 
 func (d dialect) foldPath(text string) string {
-	if d.isExact {
+	switch {
+	case !d.isExact:
+		return string(filekey.FromPath(text))
+	case !d.ignoresCase:
 		return text
 	}
-	return string(filekey.FromPath(text))
+	folded := []byte(text)
+	for index, character := range folded {
+		folded[index] = filekey.LowerASCII(character)
+	}
+	return string(folded)
+}
+
+func newBuiltInMacros() map[string][]namedState {
+	return map[string][]namedState{"binary": {{"diff", Unset}, {"merge", Unset}, {"text", Unset}}}
 }
 
 // Matcher holds the rules of all attributes files of one tree. It is immutable.
@@ -133,7 +146,7 @@ func NewMatcher(files []File) (*Matcher, error) {
 func (d dialect) newMatcher(files []File) (*Matcher, error) {
 	totalSize := 0
 	linesByFile := make([][]line, len(files))
-	macros := map[string][]namedState{"binary": {{"merge", Unset}}}
+	macros := newBuiltInMacros()
 	for fileIndex, file := range files {
 		lines, err := d.parseFile(file)
 		if err != nil {

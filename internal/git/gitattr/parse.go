@@ -85,7 +85,7 @@ func (d dialect) parseLine(text string) (line, bool) {
 		if !isValidName(state.name) {
 			return line{}, false
 		}
-		if strings.EqualFold(state.name, "lockable") {
+		if !d.isExact && strings.EqualFold(state.name, "lockable") {
 			state.name = "lockable"
 		}
 		parsed.states = append(parsed.states, state)

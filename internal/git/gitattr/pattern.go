@@ -211,6 +211,9 @@ func (d dialect) cutBracket(text string) (set byteSet, rest string, isValid bool
 			return set, "", false
 		}
 	}
+	if d.ignoresCase {
+		set.foldCase()
+	}
 	if isNegated {
 		for index := range set {
 			set[index] = ^set[index]

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"golang.org/x/sys/unix"
+	"github.com/edsrzf/mmap-go"
 )
 
 // mapping is a read-only memory mapping of a file. It is unmapped once it is
@@ -27,12 +27,12 @@ func mapFile(path string) (*mapping, error) {
 	if info.Size() == 0 {
 		return &mapping{}, nil
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	data, err := mmap.MapRegion(file, int(info.Size()), mmap.RDONLY, 0, 0)
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
 	}
 	mapped := &mapping{data: data}
-	runtime.AddCleanup(mapped, func(data []byte) { _ = unix.Munmap(data) }, data)
+	runtime.AddCleanup(mapped, func(data mmap.MMap) { _ = data.Unmap() }, data)
 	return mapped, nil
 }
 
