@@ -8,9 +8,25 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/lfslocal"
+	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/server/objectnotes"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 )
+
+func (s *Service) refreshObjectDirectories(ctx context.Context) error {
+	if s.Directories.HasOldObjectDirectory() && s.Peers.GetStatus().HasQuorum {
+		if err := s.rejoinCluster(ctx, majorityGoal{isCounted: isAnyMember, needsGitRoots: s.Directories.HasOldGitDirectory()}); err != nil {
+			return err
+		}
+		if err := s.Directories.MarkRefilled(); err != nil {
+			return err
+		}
+	}
+	return s.Directories.RefreshGeneration()
+}
 
 const pathPrepareRemoval = "/objects/v1/prepare-removal"
 
@@ -28,24 +44,13 @@ type majorityGoal struct {
 
 func isAnyMember(consensus.MemberStatus) bool { return true }
 
-// selectVoters returns the cluster whose voters are the members with that role that isCounted accepts.
-func (c cluster) selectVoters(isCounted func(consensus.MemberStatus) bool) cluster {
-	c.voters = map[string]bool{}
-	for _, member := range c.Members {
-		if member.Role == consensus.RoleVoter && isCounted(member) {
-			c.voters[member.Name] = true
-		}
-	}
-	return c
-}
-
 // CatchUp copies what a learner must have before it votes: all Git objects, and
 // each LFS object that has too few copies without this replica. The remaining
 // LFS objects follow in the background.
 func (s *Service) CatchUp(ctx context.Context) error {
-	if !s.getCluster().voters[s.config.Name] {
+	if !s.Peers.GetCluster().Voters[s.name] {
 		// Without LFS objects to copy, nothing else would test the store of an added member.
-		if _, err := s.config.LFS.GetID(ctx); err != nil {
+		if _, err := s.blobs.GetID(ctx); err != nil {
 			return err
 		}
 	}
@@ -54,32 +59,24 @@ func (s *Service) CatchUp(ctx context.Context) error {
 
 // rejoinCluster is restoreMajority for a replica that may have lost objects.
 func (s *Service) rejoinCluster(ctx context.Context, goal majorityGoal) error {
-	if err := s.passReadBarrier(ctx); err != nil {
+	if err := s.Peers.PassReadBarrier(ctx); err != nil {
 		return err
 	}
-	s.announceRejoin(ctx)
-	defer s.lfsSweeps.notify()
+	s.LFS.AnnounceRejoin(ctx)
+	defer s.LFS.RequestSweep()
 	return s.restoreMajority(ctx, goal)
-}
-
-func (s *Service) passReadBarrier(ctx context.Context) error {
-	database, err := s.waitForDatabase(ctx)
-	if err != nil {
-		return err
-	}
-	return database.ReadBarrier(ctx)
 }
 
 // restoreMajority succeeds once each object that local state names is here, is an LFS object that is durable
 // without this replica, or is lost.
 func (s *Service) restoreMajority(ctx context.Context, goal majorityGoal) error {
-	return s.forEachRepository(func(name string) error {
-		gitErr := s.repairGit(ctx, name)
+	return s.state.ForEachRepository(func(name string) error {
+		gitErr := s.Git.RepairGit(ctx, name)
 		if goal.needsGitRoots && errors.Is(gitErr, gitstore.ErrMissingObject) {
-			s.generation.lacksGitRoots.Store(true)
-			gitErr = s.newOldGitDirectoryError()
+			s.Directories.RecordLostGitRoots()
+			gitErr = s.Directories.NewOldGitDirectoryError()
 		}
-		return errors.Join(s.tolerateLoss(gitErr, goal.ignoresSilent), s.fetchUnderReplicatedLFS(ctx, name, goal))
+		return errors.Join(s.Git.TolerateLoss(gitErr, goal.ignoresSilent), s.fetchUnderReplicatedLFS(ctx, name, goal))
 	})
 }
 
@@ -87,24 +84,24 @@ func (s *Service) restoreMajority(ctx context.Context, goal majorityGoal) error 
 // without this replica.
 func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string, goal majorityGoal) error {
 	var unlocatedErr error
-	err := s.scanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
-		target := s.getCluster().selectVoters(goal.isCounted)
-		isDurable := func(copies []lfsCopy) bool { return s.isDurable(target, copies) }
-		// Fewer answers only make more objects needed, and search.silentNames has the members that gave none.
-		search, _ := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: absent}, isDurable)
+	err := s.LFS.ScanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
+		target := s.Peers.GetCluster().SelectVoters(goal.isCounted)
+		isDurable := func(copies []lfslocal.Copy) bool { return s.LFS.IsDurable(target, copies) }
+		// Fewer answers only make more objects needed, and search.SilentNames has the members that gave none.
+		search, _ := s.LFS.LocateLFS(ctx, lfssync.FindLFSRequest{Repository: repository, Objects: absent}, isDurable)
 		var needed []blobstore.Object
-		var copies [][]lfsCopy
+		var copies [][]lfslocal.Copy
 		for index, object := range absent {
-			if !isDurable(search.copies[index]) {
-				needed, copies = append(needed, object), append(copies, search.copies[index])
+			if !isDurable(search.Copies[index]) {
+				needed, copies = append(needed, object), append(copies, search.Copies[index])
 			}
 		}
-		unlocated, err := s.fetchLocatedLFS(ctx, repository, needed, copies)
+		unlocated, err := s.LFS.FetchLocatedLFS(ctx, repository, needed, copies)
 		// By default, an object that nobody has must not keep the cluster from regaining a voter.
 		switch {
 		case len(unlocated) == 0:
-		case len(search.silentNames) > 0 && !goal.ignoresSilent:
-			unlocatedErr = &silentHolderError{"LFS object " + unlocated[0].ID.String(), search.silentNames}
+		case len(search.SilentNames) > 0 && !goal.ignoresSilent:
+			unlocatedErr = &peerset.SilentHolderError{Object: "LFS object " + unlocated[0].ID.String(), SilentNames: search.SilentNames}
 		case goal.lossError != nil:
 			unlocatedErr = fmt.Errorf("no replica has LFS object %s: %w", unlocated[0].ID, goal.lossError)
 		}
@@ -131,60 +128,85 @@ func (r Removal) isRemaining(member consensus.MemberStatus) bool {
 // An object that is acknowledged meanwhile loses at most one copy of a majority, which leaves more copies than
 // the failures that the remaining voters survive.
 func (s *Service) PrepareRemoval(ctx context.Context, removal Removal) error {
-	target := s.getCluster().selectVoters(removal.isRemaining)
+	target := s.Peers.GetCluster().SelectVoters(removal.isRemaining)
 	isMember := slices.ContainsFunc(target.Members, func(member consensus.MemberStatus) bool { return member.Name == removal.Name })
-	if !isMember || len(target.voters) == 0 {
+	if !isMember || len(target.Voters) == 0 {
 		return nil // Consensus refuses this removal.
 	}
-	ctx, cancel := s.cancelOnClose(ctx)
+	ctx, cancel := s.jobs.CancelOnClose(ctx)
 	defer cancel()
-	addresses := target.listVotingPeers()
-	if target.voters[s.config.Name] {
-		addresses = append(addresses, peer.Address{Name: s.config.Name})
+	addresses := target.ListVotingPeers()
+	if target.Voters[s.name] {
+		addresses = append(addresses, peer.Address{Name: s.name})
 	}
 	// Each voter that succeeds has every object that is not durable without it, so a majority of them suffices.
-	var prepared []lfsCopy
+	var prepared []lfslocal.Copy
 	var failures error
-	for answer := range broadcast(s, addresses, func(address peer.Address) (string, error) {
-		if address.Name == s.config.Name {
+	for answer := range peerset.Broadcast(s.Peers, addresses, func(address peer.Address) (string, error) {
+		if address.Name == s.name {
 			return s.handlePrepareRemoval(ctx, address.Name, removal)
 		}
-		ctx, cancel := s.cancelOnPingFailure(ctx, address)
+		ctx, cancel := s.Peers.CancelOnPingFailure(ctx, address)
 		defer cancel()
-		return callPeer[string](ctx, s, address, pathPrepareRemoval, removal)
+		return peerset.Call[string](ctx, s.Peers, address, pathPrepareRemoval, removal)
 	}) {
-		if answer.err != nil {
-			failures = errors.Join(failures, fmt.Errorf("voter %s: %w", answer.address.Name, answer.err))
+		if answer.Err != nil {
+			failures = errors.Join(failures, fmt.Errorf("voter %s: %w", answer.Address.Name, answer.Err))
 		} else {
-			s.recordStoreID(answer.address.Name, answer.output)
-			prepared = append(prepared, lfsCopy{address: answer.address, storeID: answer.output})
+			s.LFS.RecordStoreID(answer.Address.Name, answer.Output)
+			prepared = append(prepared, lfslocal.Copy{Address: answer.Address, StoreID: answer.Output})
 		}
-		if s.isDurable(target, prepared) || removal.SkipsLost && s.isDurableInReachableStores(target, prepared) {
+		if s.LFS.IsDurable(target, prepared) || removal.SkipsLost && s.isDurableInReachableStores(target, prepared) {
 			return nil
 		}
 	}
-	if removal.SkipsLost && !s.getCluster().voters[removal.Name] && ctx.Err() == nil {
+	if removal.SkipsLost && !s.Peers.GetCluster().Voters[removal.Name] && ctx.Err() == nil {
 		return nil // A read replica counts toward no majority.
 	}
-	return errors.Join(fmt.Errorf("%d of the %d remaining voters have the objects that need them", len(prepared), len(target.voters)), failures)
+	return errors.Join(fmt.Errorf("%d of the %d remaining voters have the objects that need them", len(prepared), len(target.Voters)), failures)
 }
 
-// isDurableInReachableStores is isDurable without the stores that only unreachable voters use. If the reachable
+// isDurableInReachableStores is IsDurable without the stores that only unreachable voters use. If the reachable
 // voters share a store, the others could otherwise never be removed, since each is needed for the next one's removal.
-func (s *Service) isDurableInReachableStores(target cluster, copies []lfsCopy) bool {
-	reachable := s.getCluster().selectVoters(func(member consensus.MemberStatus) bool { return target.voters[member.Name] && member.IsReachable })
-	return len(copies) >= target.getMajoritySize() && s.isDurable(reachable, copies)
+func (s *Service) isDurableInReachableStores(target peerset.Cluster, copies []lfslocal.Copy) bool {
+	reachable := s.Peers.GetCluster().SelectVoters(func(member consensus.MemberStatus) bool { return target.Voters[member.Name] && member.IsReachable })
+	return len(copies) >= target.GetMajoritySize() && s.LFS.IsDurable(reachable, copies)
 }
 
 // handlePrepareRemoval returns the id of the local store.
 func (s *Service) handlePrepareRemoval(ctx context.Context, _ string, removal Removal) (string, error) {
-	ctx, cancel := s.cancelOnClose(ctx)
+	ctx, cancel := s.jobs.CancelOnClose(ctx)
 	defer cancel()
-	if err := s.passReadBarrier(ctx); err != nil {
+	if err := s.Peers.PassReadBarrier(ctx); err != nil {
 		return "", err
 	}
 	if err := s.restoreMajority(ctx, majorityGoal{isCounted: removal.isRemaining, ignoresSilent: removal.SkipsLost}); err != nil {
 		return "", err
 	}
-	return s.config.LFS.GetID(ctx)
+	return s.blobs.GetID(ctx)
+}
+
+func (s *Service) fillNewStore(ctx context.Context) error {
+	if !s.LFS.IsFillingStore(ctx) || !s.Peers.GetStatus().HasQuorum {
+		return nil
+	}
+	storeID, err := s.blobs.GetID(ctx)
+	if err != nil {
+		return err
+	}
+	goal := majorityGoal{isCounted: isAnyMember}
+	isUnreadable := func(otherID string) bool { return otherID != storeID && !s.LFS.IsPreviousStore(ctx, otherID) }
+	if known := s.notes.Get(); isUnreadable(known.ReplacedStoreID) || slices.ContainsFunc(known.InterimStoreIDs, isUnreadable) {
+		goal.lossError = fmt.Errorf("it may be in a store that this replica used before, or below a mount point: copy that store's objects to %s, "+
+			"or if they are gone, stop the replica, delete %s and start it", s.blobs.GetLocation(), s.notes.Path)
+	}
+	if err := s.rejoinCluster(ctx, goal); err != nil {
+		return err
+	}
+	s.notes.Update(func(next *objectnotes.Notes) {
+		if next.StoreIDs[s.name] == storeID {
+			next.ReplacedStoreID, next.InterimStoreIDs = "", nil
+		}
+	})
+	return nil
 }

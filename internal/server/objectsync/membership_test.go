@@ -1,4 +1,4 @@
-package objectsync
+package objectsync_test
 
 import (
 	"testing"
@@ -7,149 +7,133 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/objectsync/objectsynctest"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/testing/objecttest"
 )
+
+func TestCatchUpCopiesObjectsWithTooFewCopiesBeforeItReturns(t *testing.T) {
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	var objects []objecttest.Object
+	for range 20 {
+		objects = append(objects, cluster.StoreObject(cluster.Replicas...))
+	}
+	cluster.A.RecordObjects(append(objects, objecttest.GenerateObject(10))...) // Nobody has the last one.
+	cluster.B.IsCutOff.Store(true)
+	for _, object := range objects {
+		require.NoError(t, cluster.C.Store.Delete(t.Context(), objecttest.Repository, object.ID))
+	}
+	require.ErrorContains(t, cluster.C.CatchUp(t.Context()), "can only be at replica b")
+	for _, object := range objects {
+		require.True(t, cluster.C.HasValidCopy(object), "copy at c")
+	}
+	cluster.B.IsCutOff.Store(false)
+	require.NoError(t, cluster.C.CatchUp(t.Context()))
+}
 
 // stopLFSFetches keeps the background repair of r from completing a majority, after which
 // the CatchUp of another replica would skip the object.
-func (r *testReplica) stopLFSFetches() (resume func()) {
-	require.NoError(r.cluster.t, r.fetchSlots.Acquire(r.cluster.t.Context(), fetchSlotCount))
-	return func() { r.fetchSlots.Release(fetchSlotCount) }
+func stopLFSFetches(r *objectsynctest.Replica) (resume func()) {
+	r.Store.PutGate.Lock()
+	return r.Store.PutGate.Unlock
 }
 
 func TestCatchUpWaitsForASlowHolder(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	object := cluster.storeObject(cluster.a)
-	cluster.a.store.statDelay.Store(int64(3 * stragglerTimeout))
-	cluster.b.isLearner.Store(true)
-	resume := cluster.c.stopLFSFetches()
-	cluster.a.recordObjects(object)
-	require.NoError(t, cluster.b.CatchUp(t.Context()))
-	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	object := cluster.StoreObject(cluster.A)
+	cluster.A.Store.StatDelay.Store(int64(3 * peerset.StragglerTimeout))
+	cluster.B.IsLearner.Store(true)
+	resume := stopLFSFetches(cluster.C)
+	cluster.A.RecordObjects(object)
+	require.NoError(t, cluster.B.CatchUp(t.Context()))
+	require.True(t, cluster.B.HasValidCopy(object), "copy at b")
 	resume()
-	waitUntil(t, "c repairs its store", func() bool { return cluster.c.hasValidCopy(object) })
+	objecttest.WaitUntil(t, "c repairs its store", func() bool { return cluster.C.HasValidCopy(object) })
 }
 
 func TestHolderWhoseStoreFailsIsNotTakenForALoss(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	object, unrecorded := cluster.storeObject(cluster.a), cluster.storeObject(cluster.a)
-	cluster.a.store.isDown.Store(true)
-	cluster.b.isLearner.Store(true)
-	cluster.c.isLearner.Store(true)
-	cluster.a.recordObjects(object)
-	require.ErrorContains(t, cluster.b.CatchUp(t.Context()), "can only be at replica a")
-	_, err := cluster.b.download(object.ID, 0)
-	require.ErrorIs(t, err, ErrUnavailable)
-	require.NotErrorIs(t, err, ErrNoLFSCopy)
-	_, err = cluster.b.confirm(unrecorded.Object)
-	require.ErrorIs(t, err, ErrUnavailable)
-	cluster.b.isLearner.Store(false)
-	cluster.c.isLearner.Store(false)
-	_, err = cluster.b.download(object.ID, 0)
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	object, unrecorded := cluster.StoreObject(cluster.A), cluster.StoreObject(cluster.A)
+	cluster.A.Store.IsDown.Store(true)
+	cluster.B.IsLearner.Store(true)
+	cluster.C.IsLearner.Store(true)
+	cluster.A.RecordObjects(object)
+	require.ErrorContains(t, cluster.B.CatchUp(t.Context()), "can only be at replica a")
+	_, err := cluster.B.Download(object.ID, 0)
+	require.ErrorIs(t, err, peerset.ErrUnavailable)
+	require.NotErrorIs(t, err, lfssync.ErrNoLFSCopy)
+	_, err = cluster.B.Confirm(unrecorded.Object)
+	require.ErrorIs(t, err, peerset.ErrUnavailable)
+	cluster.B.IsLearner.Store(false)
+	cluster.C.IsLearner.Store(false)
+	_, err = cluster.B.Download(object.ID, 0)
 	require.ErrorContains(t, err, "can only be at replica a")
-	_, err = cluster.a.confirm(unrecorded.Object)
-	require.ErrorIs(t, err, ErrUnavailable)
+	_, err = cluster.A.Confirm(unrecorded.Object)
+	require.ErrorIs(t, err, peerset.ErrUnavailable)
 
-	defer cluster.c.stopLFSFetches()()
-	cluster.a.store.isDown.Store(false)
-	require.NoError(t, cluster.b.CatchUp(t.Context()))
-	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
+	defer stopLFSFetches(cluster.C)()
+	cluster.A.Store.IsDown.Store(false)
+	require.NoError(t, cluster.B.CatchUp(t.Context()))
+	require.True(t, cluster.B.HasValidCopy(object), "copy at b")
 }
 
 // The leader, a, lacks a large push that b and c stored, and b has lost its disk.
 func TestCatchUpWaitsForTheHolderOfAGitObjectThatTheLeaderLacks(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	tip, _ := cluster.c.createCommit(oid.Zero)
-	cluster.c.isCutOff.Store(true)
-	cluster.b.isLearner.Store(true)
-	cluster.a.setRef(mainRef, tip, nil)
-	require.ErrorIs(t, cluster.b.CatchUp(t.Context()), ErrUnavailable)
-	require.NotErrorIs(t, cluster.a.EnsureObjects(t.Context(), testRepository, tip), gitstore.ErrMissingObject)
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	tip, _ := cluster.C.CreateCommit(oid.Zero)
+	cluster.C.IsCutOff.Store(true)
+	cluster.B.IsLearner.Store(true)
+	cluster.A.SetRef(objecttest.MainRef, tip, nil)
+	require.ErrorIs(t, cluster.B.CatchUp(t.Context()), peerset.ErrUnavailable)
+	require.NotErrorIs(t, cluster.A.Git.EnsureObjects(t.Context(), objecttest.Repository, tip), gitstore.ErrMissingObject)
 
-	cluster.c.inbound.SetCut(true)
-	cluster.c.isCutOff.Store(false)
-	time.AfterFunc(2*stragglerTimeout, func() { cluster.c.inbound.SetCut(false) })
-	waitUntil(t, "b catches up", func() bool { return cluster.b.CatchUp(t.Context()) == nil })
-	require.True(t, cluster.b.getGit().HasObject(tip), "b has the commit")
+	cluster.C.Inbound.SetCut(true)
+	cluster.C.IsCutOff.Store(false)
+	time.AfterFunc(2*peerset.StragglerTimeout, func() { cluster.C.Inbound.SetCut(false) })
+	objecttest.WaitUntil(t, "b catches up", func() bool { return cluster.B.CatchUp(t.Context()) == nil })
+	require.True(t, cluster.B.GetGit().HasObject(tip), "b has the commit")
 }
 
 func TestRemovalNeedsAMajorityOfTheRemainingVoters(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	object := cluster.storeObject(cluster.a, cluster.b)
-	cluster.c.store.isDown.Store(true)
-	cluster.a.recordObjects(object)
-	require.ErrorContains(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "a", SkipsLost: true}), "voter c")
-	require.NoError(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "c"}))
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	object := cluster.StoreObject(cluster.A, cluster.B)
+	cluster.C.Store.IsDown.Store(true)
+	cluster.A.RecordObjects(object)
+	require.ErrorContains(t, cluster.A.PrepareRemoval(t.Context(), objectsync.Removal{Name: "a", SkipsLost: true}), "voter c")
+	require.NoError(t, cluster.A.PrepareRemoval(t.Context(), objectsync.Removal{Name: "c"}))
 
-	cluster.c.store.isDown.Store(false)
-	require.NoError(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "a"}))
-	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
-}
-
-func TestTipThatOnlyASilentMemberMayHaveMakesTheListStale(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	tip, _ := cluster.b.createCommit(oid.Zero)
-	cluster.b.isCutOff.Store(true)
-	cluster.a.setRef(mainRef, tip, nil)
-	list, err := cluster.c.ListServableRefs(t.Context(), testRepository)
-	require.NoError(t, err)
-	require.True(t, list.IsStale, "the list without the tip is marked as stale")
-
-	cluster.b.isCutOff.Store(false)
-	waitUntil(t, "c serves the tip", func() bool { return cluster.c.getServedTip(mainRef) == tip })
+	cluster.C.Store.IsDown.Store(false)
+	require.NoError(t, cluster.A.PrepareRemoval(t.Context(), objectsync.Removal{Name: "a"}))
+	require.True(t, cluster.C.HasValidCopy(object), "copy at c")
 }
 
 func TestAddedVoterCountsOnlyAfterItsInitialCopy(t *testing.T) {
-	cluster := startTestCluster(t, "xxy")
-	cluster.c.isLearner.Store(true)
-	cluster.c.lacksInitialCopy.Store(true)
-	cluster.c.store.isDown.Store(true)
-	object := generateObject(1000)
-	require.NoError(t, cluster.a.upload(object))
-	cluster.a.recordObjects(object)
+	cluster := objectsynctest.StartCluster(t, "xxy")
+	cluster.C.IsLearner.Store(true)
+	cluster.C.LacksInitialCopy.Store(true)
+	cluster.C.Store.IsDown.Store(true)
+	object := objecttest.GenerateObject(1000)
+	require.NoError(t, cluster.A.Upload(object))
+	cluster.A.RecordObjects(object)
 
-	cluster.c.lacksInitialCopy.Store(false)
-	require.ErrorIs(t, cluster.a.upload(generateObject(1000)), ErrUnavailable)
-	cluster.c.store.isDown.Store(false)
-	require.NoError(t, cluster.c.CatchUp(t.Context()))
-	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
+	cluster.C.LacksInitialCopy.Store(false)
+	require.ErrorIs(t, cluster.A.Upload(objecttest.GenerateObject(1000)), peerset.ErrUnavailable)
+	cluster.C.Store.IsDown.Store(false)
+	require.NoError(t, cluster.C.CatchUp(t.Context()))
+	require.True(t, cluster.C.HasValidCopy(object), "copy at c")
 }
 
-func TestReplicaLearnsTheStoreOfAnUnreachableVoterFromAPeer(t *testing.T) {
-	for storeNames, expectedErr := range map[string]error{"xxx": nil, "xxy": ErrUnavailable} {
-		t.Run(storeNames, func(t *testing.T) {
-			cluster := startTestCluster(t, storeNames)
-			cluster.c.isCutOff.Store(true)
-			cluster.a.updateNotes(func(next *notes) { delete(next.StoreIDs, "c") })
-			cluster.a.relayedStoreIDs.Clear()
-			require.ErrorIs(t, cluster.a.upload(generateObject(1000)), expectedErr)
-		})
-	}
-}
-
-func TestRejoinReplacesTheStoreIDThatPeersRemember(t *testing.T) {
-	cluster := startTestCluster(t, "xxx")
-	cluster.a.recordStoreID("c", "an earlier store")
-	waitUntil(t, "a has the id of c's store", func() bool {
-		cluster.c.announceRejoin(t.Context())
-		return cluster.a.storeIDs.get("c") == cluster.c.storeIDs.get("c")
+func TestCatchUpMakesPeersDropTheirConfirmations(t *testing.T) {
+	cluster := objectsynctest.StartCluster(t, "xyz")
+	object := objecttest.GenerateObject(1000)
+	require.NoError(t, cluster.A.Upload(object))
+	objecttest.WaitUntil(t, "a must ask the stores again", func() bool {
+		require.NoError(t, cluster.B.CatchUp(t.Context()))
+		unconfirmed, err := cluster.A.LFS.ListUnconfirmedLFS(objecttest.Repository, 0, []blobstore.Object{object.Object})
+		return err == nil && len(unconfirmed) == 1
 	})
-}
-
-func TestConfirmationOmitsAReplicaThatRejoinedWithoutAnAnnouncement(t *testing.T) {
-	cluster := startTestCluster(t, "xyz")
-	cluster.a.store.isDown.Store(true)
-	object := generateObject(1000)
-	require.NoError(t, cluster.b.upload(object))
-	listUnconfirmed := func() []blobstore.Object {
-		gcEpoch, err := cluster.b.readGCEpoch(testRepository)
-		require.NoError(t, err)
-		unconfirmed, err := cluster.b.ListUnconfirmedLFS(testRepository, gcEpoch, []blobstore.Object{object.Object})
-		require.NoError(t, err)
-		return unconfirmed
-	}
-	require.Empty(t, listUnconfirmed())
-	cluster.c.contactID.Add(1)
-	require.Len(t, listUnconfirmed(), 1)
 }

@@ -1,7 +1,5 @@
 package objectsync
 
-import "sync/atomic"
-
 // Statistics describes a Service's work since it was created.
 type Statistics struct {
 	// UploadedBytes counts the valid LFS bytes that clients sent to this replica.
@@ -16,17 +14,13 @@ type Statistics struct {
 	IsLFSIncomplete bool
 }
 
-type counters struct {
-	uploadedBytes, repairedBytes, corruptCount, failedJobCount atomic.Uint64
-}
-
 // GetStatistics returns the current values.
 func (s *Service) GetStatistics() Statistics {
 	return Statistics{
-		UploadedBytes:   s.counters.uploadedBytes.Load(),
-		RepairedBytes:   s.counters.repairedBytes.Load(),
-		CorruptCount:    s.counters.corruptCount.Load(),
-		FailedJobCount:  s.counters.failedJobCount.Load(),
-		IsLFSIncomplete: s.isSweepFailing.Load(),
+		UploadedBytes:   s.LFS.UploadedBytes.Load(),
+		RepairedBytes:   s.LFS.RepairedBytes.Load(),
+		CorruptCount:    s.LFS.CorruptLFSCount.Load() + s.Git.CorruptPackCount.Load(),
+		FailedJobCount:  s.jobs.FailedJobCount.Load(),
+		IsLFSIncomplete: s.LFS.IsSweepFailing.Load(),
 	}
 }

@@ -1,0 +1,184 @@
+package lfssync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"causal.example/causal/internal/server/lfslocal"
+	"causal.example/causal/internal/server/lfspeer"
+	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/peerset"
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+// Downloader answers clients' downloads, from a peer if the local store lacks the object.
+type Downloader struct {
+	name     string
+	local    *lfslocal.Store
+	records  *lfsrecord.Reader
+	endpoint *lfspeer.Endpoint
+	locator  *Locator
+	repairer *Repairer
+	peers    *peerset.Set
+	logger   *slog.Logger
+}
+
+// Sizes that StatLFS returns for an object that it cannot offer.
+const (
+	// LostSize is that of a referenced object that no member has.
+	LostSize = -2
+	// UnavailableSize is that of an object that a replica without a majority cannot reach, and that the majority may have.
+	UnavailableSize = -3
+)
+
+// StatLFS answers a download batch from the records, then from the stores. A
+// size is -1 if the object has no record and no replica has it, or LostSize or UnavailableSize.
+func (d *Downloader) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
+	objects := make([]blobstore.Object, len(ids))
+	for index, id := range ids {
+		objects[index].ID = id
+	}
+	if objects, err = d.records.ReadLFSRecords(repository, objects); err != nil {
+		return nil, err
+	}
+	if !d.peers.GetStatus().HasQuorum {
+		return d.statReachableLFS(ctx, repository, objects), nil
+	}
+	unrecorded := lfsrecord.SelectByIndex(objects, func(index int) bool { return objects[index].Size == lfsrecord.UnknownSize })
+	var copies [][]lfslocal.Copy
+	for batch := range slices.Chunk(unrecorded, lfsrecord.BatchSize) {
+		located, err := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
+		if err != nil && !d.peers.GetStatus().HasQuorum {
+			return d.statReachableLFS(ctx, repository, objects), nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, located.Copies...)
+	}
+	sizes = make([]int64, len(ids))
+	for index, object := range objects {
+		if sizes[index] = object.Size; object.Size == lfsrecord.UnknownSize {
+			if hasAnyCopy(copies[0]) {
+				sizes[index] = copies[0][0].Size
+			}
+			copies = copies[1:]
+		}
+	}
+	isLost := d.findLostLFS(ctx, repository, lfsrecord.SelectByIndex(objects, func(index int) bool { return objects[index].Size != lfsrecord.UnknownSize }))
+	for index, id := range ids {
+		if isLost[id] {
+			sizes[index] = LostSize
+		}
+	}
+	return sizes, nil
+}
+
+// statReachableLFS is StatLFS for a replica without a majority. A record does not count,
+// because git-lfs repeats a download that fails for over a minute, and an error in the batch is final.
+func (d *Downloader) statReachableLFS(ctx context.Context, repository string, objects []blobstore.Object) (sizes []int64) {
+	for batch := range slices.Chunk(objects, lfsrecord.BatchSize) {
+		// LocateLFS would give up on a slow local store, as on the unreachable peers.
+		if local, err := d.local.StatLocalLFS(ctx, repository, batch); err == nil && !slices.Contains(local, lfsrecord.UnknownSize) {
+			sizes = append(sizes, local...)
+			continue
+		}
+		// The error only says that too few voters have answered.
+		located, _ := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
+		for index, copies := range located.Copies {
+			switch object := batch[index]; {
+			case hasAnyCopy(copies):
+				sizes = append(sizes, copies[0].Size)
+			case object.Size != lfsrecord.UnknownSize && d.local.RestoreLocalCopy(ctx, repository, object.ID) == nil:
+				sizes = append(sizes, object.Size)
+			default:
+				sizes = append(sizes, UnavailableSize)
+			}
+		}
+	}
+	return sizes
+}
+
+// findLostLFS returns those of recorded that every member reports as absent, since "git lfs prune" takes a
+// download action for proof of a copy. After a failed search it returns none, and the download reports the cause.
+func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorded []blobstore.Object) map[blobstore.ID]bool {
+	if !d.peers.GetStatus().HasQuorum {
+		return nil
+	}
+	sizes, err := d.local.StatLocalLFS(ctx, repository, recorded)
+	if err != nil {
+		return nil
+	}
+	absent := lfsrecord.SelectByIndex(recorded, func(index int) bool { return sizes[index] == lfsrecord.UnknownSize })
+	search, err := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: absent}, hasAnyCopy)
+	if err != nil || len(search.SilentNames) > 0 {
+		return nil
+	}
+	isLost := map[blobstore.ID]bool{}
+	for index, object := range absent {
+		isLost[object.ID] = !hasAnyCopy(search.Copies[index]) && d.local.RestoreLocalCopy(ctx, repository, object.ID) != nil
+	}
+	return isLost
+}
+
+// ErrNoLFSCopy accompanies ErrUnavailable if every member answered, and none has a referenced object.
+var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
+
+// OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
+// local store lacks the object or is down, the content comes from the nearest
+// peer that has it, and the local copy is repaired in the background.
+func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	if content, size, err := d.local.OpenStoredLFS(ctx, repository, id); err == nil {
+		return content, size, nil
+	}
+	recorded, err := d.records.ReadLFSRecords(repository, []blobstore.Object{{ID: id}})
+	if err != nil {
+		return nil, 0, err
+	}
+	object := recorded[0]
+	isRecorded := object.Size != lfsrecord.UnknownSize
+	search, err := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
+	switch copies := search.Copies; {
+	case hasAnyCopy(copies[0]) && copies[0][0].Address.Name != d.name:
+		if isRecorded {
+			d.repairer.enqueueLFSRepair(repository, object)
+		}
+		source := copies[0][0]
+		content := blobstore.NewRangeReader(source.Size, func(offset int64) (io.ReadCloser, error) {
+			return d.endpoint.OpenPeerLFS(ctx, source.Address, repository, id, offset)
+		})
+		return peerContent{content, d.logger, id}, source.Size, nil
+	case hasAnyCopy(copies[0]), isRecorded && d.local.RestoreLocalCopy(ctx, repository, id) == nil:
+		return d.local.OpenLocalLFS(ctx, repository, id)
+	case err != nil:
+		return nil, 0, err
+	case isRecorded && len(search.SilentNames) > 0, slices.Contains(search.SilentNames, d.name):
+		return nil, 0, &peerset.SilentHolderError{Object: "LFS object " + id.String(), SilentNames: search.SilentNames}
+	case isRecorded:
+		return nil, 0, fmt.Errorf("%w: %w %s", peerset.ErrUnavailable, ErrNoLFSCopy, id)
+	default:
+		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
+	}
+}
+
+// peerContent is an object that is read from a peer. The peer may fail, or collect
+// the object, at any time, which is ErrUnavailable and no fault of this replica.
+type peerContent struct {
+	io.ReadSeekCloser
+	logger *slog.Logger
+	id     blobstore.ID
+}
+
+func (c peerContent) Read(buffer []byte) (int, error) {
+	byteCount, err := c.ReadSeekCloser.Read(buffer)
+	if err == nil || err == io.EOF { //nolint:errorlint // An error that wraps io.EOF is a broken connection.
+		return byteCount, err
+	}
+	// Clients see the text of ErrUnavailable, and err may name the peer's paths.
+	c.logger.Warn("cannot read an LFS object from a peer", "oid", c.id, "error", err)
+	return byteCount, fmt.Errorf("%w: a peer stopped serving LFS object %s", peerset.ErrUnavailable, c.id)
+}

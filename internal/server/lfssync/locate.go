@@ -1,0 +1,155 @@
+package lfssync
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/background"
+	"causal.example/causal/internal/server/lfslocal"
+	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/peerset"
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+const (
+	pathFindLFS = "/objects/v1/lfs/find"
+	// slowStatDuration is what a search allows for one lookup in a store, in addition to peerset.QueryTimeout.
+	slowStatDuration = time.Second
+)
+
+// Locator finds the replicas that have copies of objects, and answers their searches.
+type Locator struct {
+	name     string
+	blobs    blobstore.Store
+	local    *lfslocal.Store
+	stores   *lfslocal.Registry
+	repairer *Repairer
+	peers    *peerset.Set
+	logger   *slog.Logger
+}
+
+// FindLFSRequest asks a replica which of Objects it has.
+type FindLFSRequest struct {
+	Repository string             `json:"repository"`
+	Objects    []blobstore.Object `json:"objects"`
+	// ShouldFetch makes the replica first copy the objects that it lacks.
+	ShouldFetch bool `json:"should_fetch"`
+}
+
+func (l *Locator) handleFindLFS(ctx context.Context, _ string, request FindLFSRequest) (lfslocal.Report, error) {
+	storeID, err := l.blobs.GetID(ctx)
+	if err != nil {
+		return lfslocal.Report{}, err
+	}
+	if request.ShouldFetch {
+		if err := l.repairer.FetchLFS(ctx, request.Repository, request.Objects); err != nil && ctx.Err() == nil {
+			l.logger.Warn("cannot fetch the LFS objects of a push", "repository", request.Repository, "error", err)
+		}
+	}
+	sizes, err := l.local.StatLocalLFS(ctx, request.Repository, request.Objects)
+	return lfslocal.Report{StoreID: storeID, Sizes: sizes, VoterStoreIDs: l.stores.ListVoterStoreIDs()}, err
+}
+
+// broadcastFindLFS sends request to peers and to this replica.
+func (l *Locator) broadcastFindLFS(ctx context.Context, peers []peer.Address, request FindLFSRequest) <-chan peerset.Reply[lfslocal.Report] {
+	addresses := append(slices.Clone(peers), peer.Address{Name: l.name})
+	return peerset.Broadcast(l.peers, addresses, func(address peer.Address) (lfslocal.Report, error) { return l.findLFSAt(ctx, address, request) })
+}
+
+func (l *Locator) findLFSAt(ctx context.Context, address peer.Address, request FindLFSRequest) (found lfslocal.Report, err error) {
+	if address.Name == l.name {
+		found, err = l.handleFindLFS(ctx, address.Name, request)
+	} else {
+		found, err = peerset.Call[lfslocal.Report](ctx, l.peers, address, pathFindLFS, request)
+	}
+	if err != nil {
+		return found, err
+	}
+	if len(found.Sizes) != len(request.Objects) {
+		return found, fmt.Errorf("replica %s returned %d sizes for %d objects", address.Name, len(found.Sizes), len(request.Objects))
+	}
+	l.stores.RecordStoreIDs(address.Name, found)
+	return found, nil
+}
+
+// lfsSearch is the result of LocateLFS.
+type lfsSearch struct {
+	// copies has the copies of each object in order of reply, so the nearest first.
+	Copies [][]lfslocal.Copy
+	// SilentNames are the members that may have further copies. An object without a copy is lost only if it is empty.
+	SilentNames []string
+}
+
+func (l lfsSearch) holdsForAll(condition func([]lfslocal.Copy) bool) bool {
+	return !slices.ContainsFunc(l.Copies, func(known []lfslocal.Copy) bool { return !condition(known) })
+}
+
+// LocateLFS asks the members for their copies until isEnough holds for every object, or each reachable one has
+// replied. In the second case, the error is ErrUnavailable if too few voters answered to show that an object without
+// a copy was never acknowledged. The result is valid with an error too.
+func (l *Locator) LocateLFS(ctx context.Context, request FindLFSRequest, isEnough func([]lfslocal.Copy) bool) (lfsSearch, error) {
+	search := lfsSearch{Copies: make([][]lfslocal.Copy, len(request.Objects))}
+	if len(request.Objects) == 0 {
+		return search, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current, startTime := l.peers.GetCluster(), time.Now()
+	peers := current.Peers
+	if request.ShouldFetch {
+		peers = current.ListVotingPeers()
+	}
+	replies, answers, voterCount := l.broadcastFindLFS(ctx, peers, request), peerset.Answers{}, 0
+	shouldWait := func() bool {
+		timeout := peerset.QueryTimeout
+		switch {
+		case request.ShouldFetch:
+			return true
+		case current.IsCaughtUp && !current.HasQuorum:
+			return false
+		case voterCount < current.GetMajoritySize() || !search.holdsForAll(hasAnyCopy):
+			timeout += time.Duration(len(request.Objects)/lfslocal.ParallelStatCount) * slowStatDuration
+		}
+		return time.Since(startTime) < timeout && (voterCount < current.GetMajoritySize() || answers.AwaitsReachable(l.peers.GetStatus()))
+	}
+	for len(answers) <= len(peers) && ctx.Err() == nil {
+		found, ok := background.ReceiveBefore(ctx, replies, time.After(peerset.StragglerTimeout))
+		if !ok && !shouldWait() {
+			break
+		}
+		if !ok {
+			continue
+		}
+		if answers[found.Address.Name] = found.Err; found.Err != nil {
+			continue
+		}
+		for index, size := range found.Output.Sizes {
+			if size != lfsrecord.UnknownSize {
+				search.Copies[index] = append(search.Copies[index], lfslocal.Copy{Address: found.Address, StoreID: found.Output.StoreID, Size: size})
+			}
+		}
+		if search.holdsForAll(isEnough) {
+			return search, nil
+		}
+		voterCount += current.CountVoters(found.Address.Name)
+	}
+	search.SilentNames = answers.ListSilent(current.Status)
+	if voterCount < current.GetMajoritySize() || !answers.CoversEveryMajority(current) || ctx.Err() != nil {
+		return search, l.peers.NewUnavailableError(ctx, answers.JoinErrors(), "%d of %d voters answered a search for LFS objects", voterCount, len(current.Voters))
+	}
+	return search, nil
+}
+
+func hasAnyCopy(copies []lfslocal.Copy) bool { return len(copies) > 0 }
+
+// RefreshStoreIDs asks every member, and relies on each reply naming its store.
+func (l *Locator) RefreshStoreIDs(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerset.QueryTimeout)
+	defer cancel()
+	background.Drain(l.broadcastFindLFS(ctx, l.peers.GetCluster().Peers, FindLFSRequest{}))
+	return nil
+}

@@ -1,0 +1,78 @@
+// Package objectsynctest starts clusters of objectsync.Service for tests.
+package objectsynctest
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/testing/objecttest"
+)
+
+// Replica is a replica with all components of object replication.
+type Replica struct {
+	*objecttest.Replica
+	*objectsync.Service
+}
+
+// StartCluster makes t parallel, and starts three replicas as objecttest.NewCluster does.
+func StartCluster(t *testing.T, storeNames string) *objecttest.Cluster[*Replica] {
+	t.Parallel()
+	cluster := objecttest.NewCluster(t, storeNames, func(replica *objecttest.Replica) *Replica {
+		service, err := objectsync.New(objectsync.Config{
+			Name: replica.Name, Directory: replica.Directory, State: replica.State, Git: replica.GitStore, LFS: replica.Store,
+			Network: replica.Network, Logger: replica.Logger,
+		})
+		require.NoError(t, err)
+		return &Replica{Replica: replica, Service: service}
+	})
+	for _, replica := range cluster.Replicas {
+		require.NoError(t, replica.LFS.RefreshStoreIDs(t.Context()))
+	}
+	return cluster
+}
+
+// StartJobs implements objecttest.Node.
+func (r *Replica) StartJobs() {
+	r.Start(r.Replica)
+	r.Cluster.T.Cleanup(func() { require.NoError(r.Cluster.T, r.Close()) })
+}
+
+// GetServedTip returns the tip of the ref called name that a fetch gets.
+func (r *Replica) GetServedTip(name string) oid.ID {
+	r.Cluster.T.Helper()
+	list, err := r.Git.ListServableRefs(r.Cluster.T.Context(), objecttest.Repository)
+	require.NoError(r.Cluster.T, err)
+	ref, _ := list.Get(name)
+	return ref.ID
+}
+
+// Upload uploads object through r.
+func (r *Replica) Upload(object objecttest.Object) error {
+	return r.LFS.UploadLFS(r.Cluster.T.Context(), objecttest.Repository, "", object.Object, bytes.NewReader(object.Content))
+}
+
+// Confirm returns those of objects that a push at r finds missing.
+func (r *Replica) Confirm(objects ...blobstore.Object) ([]blobstore.Object, error) {
+	gcEpoch, err := r.LFS.ReadGCEpoch(objecttest.Repository)
+	require.NoError(r.Cluster.T, err)
+	return r.LFS.ConfirmLFS(r.Cluster.T.Context(), objecttest.Repository, gcEpoch, objects)
+}
+
+// Download returns the bytes of an object from offset on.
+func (r *Replica) Download(id blobstore.ID, offset int64) ([]byte, error) {
+	content, _, err := r.LFS.OpenLFS(r.Cluster.T.Context(), objecttest.Repository, id)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	if _, err := content.Seek(offset, io.SeekStart); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(content)
+}
