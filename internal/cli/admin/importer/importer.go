@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	fmt.Fprintf(options.Report, "LFS objects: %d (%s), of which %d were uploaded now.\n",
-		len(upload.objects), humanize.IBytes(uint64(upload.totalSize)), sentCount)
+		upload.objectCount, humanize.IBytes(uint64(upload.totalSize)), sentCount)
 	if err := pushRefs(ctx, server.GetGitURL(), refspecs, options); err != nil {
 		return err
 	}

@@ -92,6 +92,32 @@ func TestImportAdoptsUnlandedEditsReportsForksAndCanBeTakenOutAgain(t *testing.T
 	}
 }
 
+func TestImportUploadsSeveralBatchesAndSkipsThemWhenRepeated(t *testing.T) {
+	t.Parallel()
+	const fileCount = 1100
+	cluster := testcluster.GetShared(t)
+	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
+	source.RunGit("init", "--initial-branch=main")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	objects := make([]client.Object, fileCount)
+	for index := range objects {
+		content := fmt.Sprintf("map %d", index)
+		source.WriteFile(fmt.Sprintf("%d.umap", index), content)
+		objects[index] = client.HashObject([]byte(content))
+	}
+	source.RunGit("add", ".")
+	source.RunGit("commit", "--quiet", "--message=Add maps")
+
+	report, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory, UploadCount: 16})
+
+	requireReport(t, report, err, "LFS objects: 1100 ", "of which 1100 were uploaded now")
+	durable, err := repository.NewClient("admin", "a").SelectDurableObjects(t.Context(), objects)
+	require.NoError(t, err)
+	require.ElementsMatch(t, objects, durable)
+	report, err = runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+	requireReport(t, report, err, "of which 0 were uploaded now")
+}
+
 func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{}) // Its garbage collection would disturb other tests.

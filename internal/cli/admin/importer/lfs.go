@@ -1,14 +1,12 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/vbauerster/mpb/v8"
@@ -19,12 +17,15 @@ import (
 	"causal.example/causal/internal/git/lfspointer"
 )
 
-// lfsBatchSize is the number of objects in one batch request.
-const lfsBatchSize = 500
+// lfsBatchSize is the number of objects in one batch request. The server stores and forwards the small objects of
+// such a batch in groups, and not each in a round trip of its own.
+const lfsBatchSize = 1000
 
-// listLFSObjects returns the objects in a git-lfs object directory and their total size.
-func listLFSObjects(directory string) (objects []client.Object, totalSize int64, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+// walkLFSObjects calls visit with the objects in a git-lfs object directory, at most lfsBatchSize at a time.
+// It keeps no list of them, so its memory is independent of their number.
+func walkLFSObjects(directory string, visit func(batch []client.Object) error) error {
+	var batch []client.Object
+	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if path == "." && errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -35,21 +36,26 @@ func listLFSObjects(directory string) (objects []client.Object, totalSize int64,
 		if err != nil {
 			return err
 		}
-		objects, totalSize = append(objects, client.Object{OID: entry.Name(), Size: info.Size()}), totalSize+info.Size()
-		return nil
+		if batch = append(batch, client.Object{OID: entry.Name(), Size: info.Size()}); len(batch) == lfsBatchSize {
+			err, batch = visit(batch), nil
+		}
+		return err
 	})
-	return objects, totalSize, err
+	if err != nil || len(batch) == 0 {
+		return err
+	}
+	return visit(batch)
 }
 
 // lfsUpload sends the source's LFS objects.
 type lfsUpload struct {
-	server    *client.Client
-	options   Options
-	directory string
-	objects   []client.Object
-	totalSize int64
-	bar       *mpb.Bar
-	sentCount atomic.Int64
+	server      *client.Client
+	options     Options
+	directory   string
+	objectCount int
+	totalSize   int64
+	bar         *mpb.Bar
+	sentCount   atomic.Int64
 }
 
 func newLFSUpload(ctx context.Context, server *client.Client, options Options) (*lfsUpload, error) {
@@ -65,7 +71,14 @@ func newLFSUpload(ctx context.Context, server *client.Client, options Options) (
 		storage = filepath.Join(gitDirectory, storage)
 	}
 	upload := &lfsUpload{server: server, options: options, directory: filepath.Join(storage, "objects")}
-	if upload.objects, upload.totalSize, err = listLFSObjects(upload.directory); err != nil {
+	err = walkLFSObjects(upload.directory, func(batch []client.Object) error {
+		upload.objectCount += len(batch)
+		for _, object := range batch {
+			upload.totalSize += object.Size
+		}
+		return ctx.Err()
+	})
+	if err != nil {
 		return nil, fmt.Errorf("list LFS objects: %w", err)
 	}
 	return upload, nil
@@ -77,7 +90,7 @@ func (u *lfsUpload) sendAbsentObjects(ctx context.Context) (sentCount int64, err
 	u.bar = progress.AddBar(u.totalSize,
 		mpb.PrependDecorators(decor.Name("LFS objects "), decor.CountersKibiByte("% .1f / % .1f")),
 		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
-	err = u.sendAll(ctx, u.objects, u.options.UploadCount)
+	err = u.sendAll(ctx)
 	u.bar.Abort(false)
 	progress.Wait()
 	if err != nil {
@@ -86,33 +99,54 @@ func (u *lfsUpload) sendAbsentObjects(ctx context.Context) (sentCount int64, err
 	return u.sentCount.Swap(0), nil
 }
 
-func (u *lfsUpload) sendAll(ctx context.Context, objects []client.Object, concurrency int) error {
+// sendAll requests the next batch while the uploads of the previous one run.
+func (u *lfsUpload) sendAll(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(concurrency, 1))
-	for batch := range slices.Chunk(objects, lfsBatchSize) {
-		results, err := u.server.RequestBatch(ctx, client.OperationUpload, batch)
-		if err != nil {
-			return cmp.Or(group.Wait(), err)
-		}
-		for _, result := range results {
-			if result.Error == nil && len(result.Actions) == 0 {
-				u.bar.IncrInt64(result.Size)
-			} else {
-				group.Go(func() error { return u.send(ctx, result.Object) })
+	absent := make(chan client.BatchResult, lfsBatchSize)
+	group.Go(func() error {
+		defer close(absent)
+		return walkLFSObjects(u.directory, func(batch []client.Object) error { return u.queueAbsentObjects(ctx, batch, absent) })
+	})
+	for range max(u.options.UploadCount, 1) {
+		group.Go(func() error {
+			for result := range absent {
+				if err := u.send(ctx, result.Object, result.Actions[client.OperationUpload]); err != nil {
+					return err
+				}
 			}
-		}
+			return nil
+		})
 	}
 	return group.Wait()
 }
 
-func (u *lfsUpload) send(ctx context.Context, object client.Object) error {
+func (u *lfsUpload) queueAbsentObjects(ctx context.Context, batch []client.Object, absent chan<- client.BatchResult) error {
+	results, err := u.server.RequestBatch(ctx, client.OperationUpload, batch)
+	for _, result := range results {
+		if result.Error != nil {
+			return fmt.Errorf("upload LFS object %s: %s", result.OID, result.Error.Message)
+		}
+		if len(result.Actions) == 0 {
+			u.bar.IncrInt64(result.Size)
+			continue
+		}
+		select {
+		case absent <- result:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+func (u *lfsUpload) send(ctx context.Context, object client.Object, action client.Action) error {
 	path := filepath.Join(u.directory, object.OID[:2], object.OID[2:4], object.OID)
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := u.server.UploadObject(ctx, object, file); err != nil {
+	if err := u.server.SendObject(ctx, action, object, file); err != nil {
 		return fmt.Errorf("upload %s: %w", path, err)
 	}
 	u.sentCount.Add(1)
