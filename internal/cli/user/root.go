@@ -1,5 +1,4 @@
-// Package user is the command line of git-causal: it parses arguments,
-// calls package artist, and renders the results as text or JSON.
+// Package user is the command line of git-causal. Each command has a package under command.
 //
 // Results go to standard output. In text mode notices and refusals go to standard
 // error; with --json they are part of the one JSON object.
@@ -14,100 +13,68 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/buildinfo"
-	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/cli/user/command/abort"
+	"causal.example/causal/internal/cli/user/command/clone"
+	"causal.example/causal/internal/cli/user/command/download"
+	"causal.example/causal/internal/cli/user/command/edit"
+	"causal.example/causal/internal/cli/user/command/hooks"
+	"causal.example/causal/internal/cli/user/command/lock"
+	"causal.example/causal/internal/cli/user/command/locks"
+	"causal.example/causal/internal/cli/user/command/log"
+	"causal.example/causal/internal/cli/user/command/merge"
+	"causal.example/causal/internal/cli/user/command/prune"
+	"causal.example/causal/internal/cli/user/command/rescue"
+	"causal.example/causal/internal/cli/user/command/resend"
+	"causal.example/causal/internal/cli/user/command/restore"
+	"causal.example/causal/internal/cli/user/command/retract"
+	"causal.example/causal/internal/cli/user/command/scope"
+	"causal.example/causal/internal/cli/user/command/setup"
+	"causal.example/causal/internal/cli/user/command/status"
+	"causal.example/causal/internal/cli/user/command/submit"
+	"causal.example/causal/internal/cli/user/command/unlock"
+	"causal.example/causal/internal/cli/user/invocation"
+	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/refusal"
 )
-
-// Exit codes, which docs/artists.md lists.
-const (
-	exitSuccess        = 0
-	exitFailure        = 1
-	exitUsage          = 2
-	exitHeld           = 3
-	exitBehind         = 4
-	exitRefused        = 5
-	exitLocalEdits     = 6
-	exitOffline        = 7
-	exitOutcomeUnknown = 8
-	exitDenied         = 9
-	exitInterrupted    = 130
-)
-
-// codeInterrupted is the code of a command that a signal ended.
-const codeInterrupted api.Code = "interrupted"
-
-func getExitCode(code api.Code) int {
-	switch code {
-	case api.CodeInternal:
-		return exitFailure
-	case artist.CodeUsage:
-		return exitUsage
-	case api.CodeHeld, api.CodeQueued:
-		return exitHeld
-	case api.CodeBehind:
-		return exitBehind
-	case artist.CodeLocalEdits, artist.CodeMergeConflict:
-		return exitLocalEdits
-	case api.CodeUnavailable, api.CodeNoQuorum:
-		return exitOffline
-	case api.CodeOutcomeUnknown:
-		return exitOutcomeUnknown
-	case api.CodeUnauthenticated, api.CodeForbidden:
-		return exitDenied
-	case codeInterrupted:
-		return exitInterrupted
-	default:
-		return exitRefused
-	}
-}
-
-// application is the state of one run.
-type application struct {
-	*printer
-	stdin io.Reader
-	// hasStarted reports that the arguments were valid.
-	hasStarted bool
-	// resultExitCode is the exit code of a command that printed a result, which may be a partial one.
-	resultExitCode int
-}
 
 // Run executes one command and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{printer: newPrinter(stdout, stderr), stdin: stdin, resultExitCode: exitSuccess}
-	root := app.newRootCommand()
-	arguments, err := expandArguments(arguments)
+	app := &invocation.Invocation{Printer: output.NewPrinter(stdout, stderr), Stdin: stdin, ResultExitCode: invocation.ExitSuccess}
+	root := newRootCommand(app)
+	arguments, err := output.ExpandArguments(arguments)
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
-		app.printRefusal(refusal)
-		return exitUsage
+		app.PrintRefusal(refusal)
+		return invocation.ExitUsage
 	}
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		return app.resultExitCode
+		return app.ResultExitCode
 	}
-	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	result, isRefusal := errors.AsType[*api.Refusal](err)
 	switch {
 	case ctx.Err() != nil:
-		refusal = api.Refusef(codeInterrupted, "Interrupted. No work was lost, and it is safe to run the command again.")
-	case !app.hasStarted:
-		refusal = api.Refusef(artist.CodeUsage, "%v\nSee:  %s -h", err, command.CommandPath())
+		result = api.Refusef(invocation.CodeInterrupted, "Interrupted. No work was lost, and it is safe to run the command again.")
+	case !app.HasStarted:
+		result = api.Refusef(refusal.CodeUsage, "%v\nSee:  %s -h", err, command.CommandPath())
 	case !isRefusal:
-		refusal = &api.Refusal{Code: api.CodeInternal}
+		result = &api.Refusal{Code: api.CodeInternal}
 		fallthrough
 	default:
-		refusal.Message = err.Error()
+		result.Message = err.Error()
 	}
-	if refusal.Code == api.CodeUnauthenticated && command.Name() == "clone" {
-		refusal.Message += "\nRun the command again with the user name and token from your admin."
-	} else if refusal.Code == api.CodeUnauthenticated {
-		refusal.Message += "\nSign in:  git causal setup"
+	if result.Code == api.CodeUnauthenticated && command.Name() == "clone" {
+		result.Message += "\nRun the command again with the user name and token from your admin."
+	} else if result.Code == api.CodeUnauthenticated {
+		result.Message += "\nSign in:  git causal setup"
 	}
-	app.printRefusal(refusal)
-	return getExitCode(refusal.Code)
+	app.PrintRefusal(result)
+	return invocation.GetExitCode(result.Code)
 }
 
-func (a *application) newRootCommand() *cobra.Command {
+func newRootCommand(a *invocation.Invocation) *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "git-causal",
@@ -121,53 +88,16 @@ func (a *application) newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
-		PersistentPreRun:  func(*cobra.Command, []string) { a.hasStarted = true },
+		PersistentPreRun:  func(*cobra.Command, []string) { a.HasStarted = true },
 	}
-	root.PersistentFlags().BoolVar(&a.isJSON, "json", false, "print the result, notices and errors as JSON")
+	root.PersistentFlags().BoolVar(&a.IsJSON, "json", false, "print the result, notices and errors as JSON")
 	root.AddCommand(
-		a.newCloneCommand(), a.newSetupCommand(),
-		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(), a.newEditCommand(),
-		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
-		a.newMergeCommand(), a.newAbortCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
-		a.newRetractCommand(), a.newScopeCommand(), a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
+		clone.NewCommand(a), setup.NewCommand(a),
+		lock.NewCommand(a), submit.NewCommand(a), unlock.NewCommand(a), edit.NewCommand(a),
+		status.NewCommand(a), locks.NewCommand(a), log.NewCommand(a),
+		merge.NewCommand(a), abort.NewCommand(a), rescue.NewCommand(a), restore.NewCommand(a), resend.NewCommand(a),
+		retract.NewCommand(a), scope.NewCommand(a), download.NewCommand(a), prune.NewCommand(a), newCompletionCommand(),
 	)
-	root.AddCommand(append(a.listHelperCommands(), a.newMergeHookCommand())...)
+	root.AddCommand(append(hooks.ListHelperCommands(a), hooks.NewMergeHookCommand(a))...)
 	return root
-}
-
-type runFunc = func(command *cobra.Command, arguments []string) error
-
-// inSession adapts an action that needs the current working copy.
-func (a *application) inSession(action func(ctx context.Context, session *artist.Session, arguments []string) error) runFunc {
-	return func(command *cobra.Command, arguments []string) error {
-		openSession := artist.OpenWithSetup
-		if command.Hidden {
-			openSession = artist.Open // Git runs such a command, in the middle of its own work.
-		}
-		session, err := openSession(command.Context(), "", a.printer)
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		return artist.ExplainError(action(command.Context(), session, arguments))
-	}
-}
-
-// withResult adapts an action whose result is printed as JSON or by render.
-func withResult[Result any](a *application, render func(*textWriter, Result), action func(context.Context, *artist.Session, []string) (Result, error)) runFunc {
-	return a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
-		if err := session.FollowMergedBranches(ctx); err != nil {
-			return err
-		}
-		result, err := action(ctx, session, arguments)
-		if session.RecoverFromRestore(ctx, err) {
-			result, err = action(ctx, session, arguments)
-		}
-		session.ReportMissingWork(ctx)
-		session.RecordIndex(ctx)
-		if err != nil {
-			return err
-		}
-		return printResult(a.printer, result, render)
-	})
 }

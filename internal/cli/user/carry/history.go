@@ -57,7 +57,7 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 }
 
 // OmitAccepted returns the history without the commits that the server has accepted, as those of a deleted branch.
-// The carries below them are published. It does not call listRewritable if the private branch has the only carry.
+// The carries below them are published. It does not call ListRewritable if the private branch has the only carry.
 func (h *History) OmitAccepted(
 	ctx context.Context, listRewritable func(ctx context.Context, tip oid.ID) ([]oid.ID, error),
 ) (*History, error) {

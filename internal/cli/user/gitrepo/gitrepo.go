@@ -42,6 +42,8 @@ type Repository struct {
 	Branch string
 	// Head is the current commit, or zero before the first one.
 	Head oid.ID
+	// BaseRevision is the newest pushed ancestor of Head, or zero. It is that of the private branch, if there is one.
+	BaseRevision oid.ID
 	// SharedBase is the newest ancestor of Head on a shared branch, as of the last FindBaseRevision.
 	SharedBase oid.ID
 	// TrackingTip is the tip of the remote-tracking ref of Branch, or zero, as of the last FindBaseRevision.

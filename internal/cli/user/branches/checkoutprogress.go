@@ -1,0 +1,20 @@
+package branches
+
+import (
+	"context"
+
+	"causal.example/causal/internal/cli/user/lfscache"
+	"causal.example/causal/internal/git/oid"
+)
+
+// downloadWithProgress gets the LFS objects that a checkout of target over source writes, if the user can
+// see its progress. git-lfs shows none inside a checkout. After a failure, the checkout downloads the rest.
+func (t *Tracker) downloadWithProgress(ctx context.Context, source, target oid.ID) {
+	if t.repo.Progress != nil && source != target {
+		_ = t.GetCache().DownloadCheckout(ctx, source, target)
+	}
+}
+
+func (t *Tracker) GetCache() lfscache.Cache {
+	return lfscache.Cache{WorkingCopy: t.repo, Server: t.server.Client, StartTransfer: t.reporter.StartTransfer}
+}

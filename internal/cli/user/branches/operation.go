@@ -1,0 +1,106 @@
+package branches
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/positions"
+	"causal.example/causal/internal/cli/user/snapshot"
+)
+
+// FormatAbortCommand returns the command that cancels the unfinished Git operation and loses no edit.
+func FormatAbortCommand(ctx context.Context, repo *gitrepo.Repository) (string, error) {
+	command := "git causal abort"
+	paths, err := ListEditsInConflicts(ctx, repo)
+	if len(paths) > 0 {
+		command = "git causal rescue " + explain.QuotePaths(paths...) + " && " + command
+	}
+	return command, err
+}
+
+// formatFinishCommand returns the command that finishes an operation whose only unmerged files are
+// mergeable ones from which the user has removed the conflict markers. Otherwise it returns "".
+func formatFinishCommand(ctx context.Context, repo *gitrepo.Repository, operation string) (string, error) {
+	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	if err != nil || len(unmerged) == 0 {
+		return "", err
+	}
+	paths := slices.Sorted(maps.Keys(unmerged))
+	isUnmergeable, err := snapshot.FindUnmergeable(ctx, repo, paths)
+	if err != nil {
+		return "", err
+	}
+	for _, path := range paths {
+		// Git writes no markers where one side has no file.
+		hadMarkers := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(repo, path)
+		if !hadMarkers || !isText || snapshot.HasWorkingMarkers(repo, path) {
+			return "", nil
+		}
+	}
+	return FormatContinueCommand(operation, paths), nil
+}
+
+// FormatContinueCommand returns the command that stages only unmergedPaths, and continues operation.
+func FormatContinueCommand(operation string, unmergedPaths []string) string {
+	command := "git -c core.editor=true " + operation + " --continue"
+	if len(unmergedPaths) == 0 {
+		return command
+	}
+	return "git add -- " + explain.QuotePathspecs(unmergedPaths...) + " && " + command
+}
+
+// ListEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
+// over such an edit if it need not write the conflicting file: only one side has it, or it is unmergeable.
+func ListEditsInConflicts(ctx context.Context, repo *gitrepo.Repository) ([]string, error) {
+	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	if err != nil || len(unmerged) == 0 {
+		return nil, err
+	}
+	paths := slices.Sorted(maps.Keys(unmerged))
+	isUnmergeable, err := snapshot.FindUnmergeable(ctx, repo, paths)
+	if err != nil {
+		return nil, err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		hasBothSides := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(repo, path)
+		return hasBothSides && (isText || snapshot.HasWorkingMarkers(repo, path))
+	})
+	files, err := snapshot.ReadWorkingFiles(ctx, repo, paths, false)
+	var editedPaths []string
+	for _, file := range files {
+		sides := unmerged[file.Path]
+		if !file.IsAbsent() && !positions.HasSameContent(file, sides.Ours) && !positions.HasSameContent(file, sides.Theirs) {
+			editedPaths = append(editedPaths, file.Path)
+		}
+	}
+	return editedPaths, err
+}
+
+// FindOperationBranch is FindBranch for a working copy that may be in a rebase, where HEAD is detached.
+func FindOperationBranch(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection) (api.Branch, error) {
+	branch, _, err := findNamedBranch(ctx, repo, server, repo.GetOperationBranch())
+	return branch, err
+}
+
+// GetContinueCommand returns the next step of a working copy that may be in a conflict or a Git operation.
+func GetContinueCommand(ctx context.Context, repo *gitrepo.Repository) (string, error) {
+	changes, err := snapshot.ListChanges(ctx, repo)
+	operation := repo.GetOperationInProgress()
+	isStaged := slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsStaged })
+	switch {
+	case operation == "" || slices.ContainsFunc(changes, snapshot.Change.IsUnmerged):
+		return "git causal status", err
+	case !isStaged && operation != "merge" && operation != "rebase":
+		// These refuse to continue with an empty commit.
+		return "git " + operation + " --skip", err
+	}
+	return fmt.Sprintf("git -c core.editor=true %s --continue", operation), err
+}

@@ -1,0 +1,48 @@
+package clonesetup
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
+)
+
+// installIndexHook leaves a core.hooksPath alone, which other clones may share.
+func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter) error {
+	program, err := FindProgram()
+	isInstalled := false
+	if err == nil && repo.Config.Get("core.hookspath") == "" {
+		isInstalled, err = worktree.InstallHook(filepath.Join(repo.CommonDirectory, "hooks"), program)
+	}
+	if err != nil {
+		return err
+	}
+	if !isInstalled {
+		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "This clone has its own Git hooks, so an edit that you save over a placeholder " +
+			"and stage with Git may go undetected.\nTo change that, add this line to " + worktree.HookName + ":  git causal " + worktree.HookSubcommand})
+	}
+	if repo.Config.Get("core.splitindex") == "" {
+		return nil
+	}
+	return repo.Git.WriteConfig(ctx, "core.splitindex", "false") // Package worktree reads only the index file itself.
+}
+
+// RunIndexHook serves the hook that setup installs.
+func RunIndexHook(ctx context.Context, reporter notice.Reporter) error {
+	repo, err := gitrepo.Open(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer repo.Close()
+	return errors.Join(snapshot.RecordIndex(ctx, repo), overrideLaterLFSURLs(ctx, repo, reporter))
+}
+
+// RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
+func RecordIndex(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter) {
+	_ = snapshot.RecordIndex(ctx, repo)
+	_ = overrideLaterLFSURLs(ctx, repo, reporter)
+}

@@ -1,0 +1,34 @@
+package edit
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/user/invocation"
+	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/workspace"
+)
+
+func NewCommand(a *invocation.Invocation) *cobra.Command {
+	return &cobra.Command{
+		Use:   "edit PATH...",
+		Short: "Make files writable without locking them, as when you are offline",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: invocation.WithResult(a, renderEdit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (EditResult, error) {
+			return Edit(ctx, clone.Repo, clone.Server, clone.Store, paths)
+		}),
+	}
+}
+
+func renderEdit(w *output.TextWriter, result EditResult) {
+	w.PrintPaths("Made writable", result.Paths)
+	if len(result.UnlockedPaths) == 0 {
+		return
+	}
+	if len(result.UnlockedPaths) < len(result.Paths) {
+		w.PrintPaths("You have not locked", result.UnlockedPaths)
+	}
+	w.Printf("No lock was taken, so your edit cannot land if someone else edits the file first.")
+	w.Printf("Before you submit, see what to lock:  git causal status")
+}

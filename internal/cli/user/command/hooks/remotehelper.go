@@ -1,0 +1,169 @@
+package hooks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/clonesetup"
+	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lostwork"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/prefetch"
+	"causal.example/causal/internal/cli/user/push"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workspace"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
+// for missing work before the transfer, and records a push or prefetches file contents after it.
+func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notice.Reporter) error {
+	var git gitcli.Runner
+	config, err := git.ReadConfig(ctx)
+	if err := cmp.Or(err, exportWorktree(config)); err != nil {
+		return err
+	}
+	// Git passes each push URL of the remote too, which may name another server.
+	fetchOrigin, fetchError := remote.New(ctx, git, config, config.Get("remote."+remoteName+".url"))
+	origin, err := remote.New(ctx, git, config, url)
+	if errors.Is(err, remote.ErrInvalidURL) && fetchError == nil {
+		err = cmp.Or(clonesetup.RefuseUnsupportedPushURL(fetchOrigin, remoteName), err)
+	}
+	if errors.Is(err, remote.ErrInvalidURL) {
+		return refusal.Refuse(
+			refusal.CodeUsage,
+			"Remote "+remoteName+" is no longer a lock server.",
+			"Turn failover off:  git config --unset remote."+remoteName+".vcs",
+		)
+	}
+	if err != nil {
+		return err
+	}
+	credentials, err := origin.FindCredentials(ctx, remote.Credentials{}, false)
+	if err != nil && !errors.Is(err, remote.ErrNoCredentials) {
+		return err
+	}
+	replicaURL, hasMajority, err := origin.ProbeReplicas(ctx, credentials)
+	if err != nil {
+		return err
+	}
+	isSameRepository := fetchError == nil && origin.Repository == fetchOrigin.Repository
+	isReplica := isSameRepository && slices.Contains(fetchOrigin.ReplicaURLs, replicaURL)
+	if isReplica {
+		// Another process may be writing the same choice, and holds the configuration's lock.
+		_ = fetchOrigin.RedirectLFS(ctx, remoteName, replicaURL)
+	}
+	updateOwnHelper(ctx, origin, hasMajority)
+	prefetch.UpdatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
+	if hasMajority {
+		kept, _ := history.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
+		if len(kept) > 0 || lockledger.IsEpochNew(config, origin.GetEpoch()) {
+			if err := checkBeforeTransfer(ctx, remoteName, credentials, reporter); err != nil {
+				return err
+			}
+		}
+	}
+	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
+		return guard.RefuseUnseenPush(ctx, config, remoteName, refspec)
+	})
+	if err == nil && len(result.FetchedTips) > 0 {
+		clonesetup.OverrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)
+	}
+	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
+		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
+	}
+	if isReplica || (isSameRepository && hasMajority) {
+		push.RecordStockPush(ctx, remoteName, result.Push, reporter)
+	}
+	for _, accepted := range result.Push.Accepted {
+		if result.Push.IsProvisional() {
+			push.ReportRecordFailure(reporter, lostwork.KeepProvisionalPush(ctx, git, accepted.Source, accepted.Ref))
+		}
+	}
+	return err
+}
+
+func isInsideGitDirectory() bool {
+	return os.Getenv("GIT_IMPLICIT_WORK_TREE") == "0" && os.Getenv("GIT_WORK_TREE") == ""
+}
+
+// exportWorktree sets GIT_WORK_TREE if Git has started inside a Git directory, where it would find no working tree.
+func exportWorktree(config gitcli.Config) error {
+	if !isInsideGitDirectory() || config.Get("core.bare") == "true" {
+		return nil
+	}
+	gitDirectory, err := filepath.Abs(os.Getenv("GIT_DIR"))
+	dotGitPath := gitDirectory
+	// The Git directory of a linked worktree records the path of its .git file.
+	if content, readError := os.ReadFile(filepath.Join(gitDirectory, "gitdir")); readError == nil {
+		if dotGitPath = strings.TrimSpace(string(content)); !filepath.IsAbs(dotGitPath) {
+			dotGitPath = filepath.Join(gitDirectory, dotGitPath)
+		}
+	}
+	if err != nil || filepath.Base(dotGitPath) != ".git" || config.Get("core.worktree") != "" {
+		return err
+	}
+	return errors.Join(os.Setenv("GIT_DIR", gitDirectory), os.Setenv("GIT_WORK_TREE", filepath.Dir(dotGitPath)))
+}
+
+// updateOwnHelper keeps the credential helper's settings current. The next transfer repeats a write that fails.
+func updateOwnHelper(ctx context.Context, origin *remote.Remote, hasMajority bool) {
+	if origin.HasOwnHelper() {
+		_ = origin.WriteSenderPolicy(ctx)
+	} else if program, err := clonesetup.FindProgram(); err == nil && hasMajority {
+		// The remote has a new URL since setup, and the reply shows that it is a lock server.
+		_ = origin.InstallOwnHelper(ctx, program)
+	}
+}
+
+// prefetchAfterTransfer runs when Git has transferred the commits, and may not have updated its refs.
+func prefetchAfterTransfer(
+	ctx context.Context, remoteName, replicaURL string, credentials remote.Credentials,
+	fetchedTips map[string]oid.ID, reporter notice.Reporter,
+) {
+	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
+	if err != nil {
+		return // A bare repository has no checkout.
+	}
+	defer clone.Close()
+	if clone.Repo.Remote != remoteName {
+		return
+	}
+	clone.Server.UseReplica(replicaURL)
+	prefetch.PrefetchContents(ctx, clone.Repo, clone.Server, clone.Reporter, fetchedTips)
+}
+
+// checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.
+func checkBeforeTransfer(
+	ctx context.Context,
+	remoteName string,
+	credentials remote.Credentials,
+	reporter notice.Reporter,
+) error {
+	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
+	if err != nil {
+		return nil // A bare repository has no branch to rebase, and must still fetch.
+	}
+	defer clone.Close()
+	if clone.Repo.Remote != remoteName {
+		return nil
+	}
+	_, _, _ = clone.Server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.
+	missing, isRewound, _ := lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).FindMissingWork(ctx)
+	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
+	if len(missing) > 0 && isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
+		return refusal.Refuse(refusal.CodeLocalEdits, lostwork.DescribeMissingWork(missing),
+			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
+	}
+	lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).NotifyMissingWork(missing)
+	return nil
+}

@@ -1,0 +1,2 @@
+// Package merge is "git causal merge".
+package merge

@@ -1,0 +1,420 @@
+// Package rescue is "git causal rescue".
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localcarry"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lostwork"
+	"causal.example/causal/internal/cli/user/merging"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/push"
+	"causal.example/causal/internal/cli/user/rebasecheck"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// rescuer moves edits to a branch of their own.
+type rescuer struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
+
+	tracker    *branches.Tracker
+	checker    *filestate.Checker
+	guard      *guard.Guard
+	reconciler *lockledger.Reconciler
+	detector   *lostwork.Detector
+	pusher     *push.Pusher
+}
+
+func newRescuer(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *rescuer {
+	return &rescuer{
+		repo: repo, server: server, store: store, reporter: reporter,
+		tracker:    branches.NewTracker(repo, server, reporter),
+		checker:    filestate.NewChecker(repo, server, store, reporter),
+		guard:      guard.NewGuard(repo, server, store, reporter),
+		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
+		detector:   lostwork.NewDetector(repo, server, store, reporter),
+		pusher:     push.NewPusher(repo, server, store, reporter),
+	}
+}
+
+const rescueSubject = "Save edits that could not land"
+
+// RescueResult is the result of Rescue. Files is empty if nothing needed saving.
+type RescueResult struct {
+	// Branch and Revision hold the user's versions. The branch is the trunk of a
+	// scope with the same name.
+	Branch   string        `json:"branch,omitempty"`
+	Revision string        `json:"revision,omitempty"`
+	Files    []RescuedFile `json:"files"`
+	// OriginalRevision, an ancestor of Revision, has the branch's commits from before an unfinished rebase.
+	OriginalRevision string `json:"original_revision,omitempty"`
+	// UnmergedBranches had a merge with a rescued file. It is now a squash, so a new merge offers that file again.
+	UnmergedBranches []string `json:"unmerged_branches,omitempty"`
+	// NextCommand continues with the user's other changes.
+	NextCommand string `json:"next_command,omitempty"`
+}
+
+// RescuedFile is a file whose local change was moved to the rescue branch.
+type RescuedFile struct {
+	Path string `json:"path"`
+	// Head is the scope's version of the file.
+	Head *api.Link `json:"head,omitempty"`
+	// IsSaved and IsKept report an unmergeable file that the rescue branch and the working branch have.
+	IsSaved bool `json:"-"`
+	IsKept  bool `json:"-"`
+}
+
+// Rescue saves the current branch whole to a new branch in a scope of its own, and rebuilds it without the
+// changes that cannot land and those of the files that arguments name. It never decides between two pushed edits.
+//
+// The changes are committed first and pushed second. Only then are they removed.
+func (r *rescuer) Rescue(ctx context.Context, arguments []string) (RescueResult, error) {
+	result := RescueResult{Files: []RescuedFile{}}
+	unmerged, err := snapshot.ListUnmerged(ctx, r.repo)
+	if err != nil {
+		return result, err
+	}
+	// Git cannot commit or check out in these states.
+	isInPlace := len(unmerged) > 0 || r.repo.GetOperationInProgress() != ""
+	notOnBranch := branches.RequireBranch(ctx, r.repo, strings.TrimSpace("git causal rescue "+explain.QuotePaths(arguments...)))
+	if notOnBranch != nil && !isInPlace {
+		return result, notOnBranch
+	}
+	if _, err := r.reconciler.Reconcile(ctx); err != nil {
+		return result, explainOfflineRescue(err)
+	}
+	branch, err := branches.FindOperationBranch(ctx, r.repo, r.server)
+	if err != nil {
+		return result, err
+	}
+	selection, err := r.selectRescued(ctx, branch, arguments)
+	switch {
+	case err != nil:
+	case !isInPlace:
+		err = r.rescueByRewriting(ctx, branch, selection, &result)
+	case notOnBranch != nil && (selection.needsAbort || len(selection.uncommitted) == 0):
+		err = notOnBranch
+	case len(selection.uncommitted) > 0:
+		err = r.rescueInPlace(ctx, branch, selection.uncommitted, &result)
+	case len(selection.committed) > 0:
+		err = refusal.ExplainError(checkout.RefuseUnmergedPaths(ctx, r.repo, slices.Sorted(maps.Keys(unmerged))))
+	}
+	if err != nil || len(result.Files) == 0 {
+		return result, err
+	}
+	return result, r.describeRescued(ctx, branch, &result)
+}
+
+// describeRescued completes result.Files, which have only their paths.
+func (r *rescuer) describeRescued(ctx context.Context, branch api.Branch, result *RescueResult) error {
+	saved, err := oid.Parse(result.Revision)
+	if err != nil {
+		return err
+	}
+	paths := sliceutil.MapSlice(result.Files, func(file RescuedFile) string { return file.Path })
+	statuses, _, err := filestate.CheckFiles(ctx, r.server, r.reporter, branch, connection.GetBaseRevision(r.repo), sliceutil.MapSlice(paths, api.EncodePath))
+	if err != nil {
+		return err
+	}
+	for index, path := range paths {
+		entries, err := r.repo.LookUpVersions(path, saved, r.repo.Head)
+		if err != nil {
+			return err
+		}
+		file := &result.Files[index]
+		if status := statuses[index]; !status.IsMergeable {
+			file.Head, file.IsSaved, file.IsKept = status.Head, !entries[0].IsAbsent(), !entries[1].IsAbsent()
+		}
+	}
+	return nil
+}
+
+func (r *RescueResult) addFiles(paths []string) {
+	for _, path := range paths {
+		r.Files = append(r.Files, RescuedFile{Path: path})
+	}
+}
+
+func explainOfflineRescue(err error) error {
+	if !connection.IsOffline(err) {
+		return err
+	}
+	return refusal.Refuse(
+		api.GetCode(err),
+		"You are offline, and a rescue saves your version on the server. Nothing was changed.", "  "+err.Error(),
+		"Run the command again once you are connected.",
+	)
+}
+
+func explainUnfinishedRescue(branch string, err error) error {
+	return fmt.Errorf("your versions are saved on branch %s, but the working copy was not updated: %w", branch, err)
+}
+
+// rescueSelection is what the user has named, and what status reports as unable to land.
+type rescueSelection struct {
+	matcher                pathspec.Matcher
+	committed, uncommitted changeset.LocalFiles
+	// ignoredPaths are those of uncommitted that Git ignores.
+	ignoredPaths []string
+	// needsAbort reports a committed change, which cannot be removed during an unfinished Git operation.
+	needsAbort bool
+}
+
+func (r *rescuer) selectRescued(ctx context.Context, branch api.Branch, arguments []string) (rescueSelection, error) {
+	selectors, err := selection.ParseUniqueSelectors(r.repo, arguments)
+	selection := rescueSelection{matcher: selection.NewFilter(selectors), committed: changeset.LocalFiles{}, uncommitted: changeset.LocalFiles{}}
+	if err != nil {
+		return selection, err
+	}
+	reports, err := r.checker.AssessChanges(ctx)
+	if err != nil {
+		return selection, err
+	}
+	isUnpushed, err := filestate.FindUnpushedFiles(ctx, r.repo, r.repo.Branch)
+	if err != nil {
+		return selection, err
+	}
+	named := changeset.LocalFiles{}
+	for _, selector := range selectors {
+		if selector.IsSingleFile() {
+			named.Add(selector.Path)
+		}
+	}
+	for _, report := range reports {
+		key := filekey.FromPath(report.Path)
+		if _, isNamed := named[key]; !isNamed && (!report.IsUnpushableEdit() || !selection.matcher.Match(report.Path)) {
+			continue
+		}
+		isUncommitted := report.Change == changeset.ChangeUncommitted
+		selection.needsAbort = selection.needsAbort || report.HasStaleCommit || !isUncommitted
+		if isUncommitted {
+			selection.uncommitted.Add(report.Path)
+		} else if isUnpushed[key] {
+			selection.committed.Add(report.Path)
+		}
+	}
+	if selection.ignoredPaths, err = r.guard.ListIgnoredObstacles(ctx, branch, selectors); err != nil {
+		return selection, err
+	}
+	// A file that an unpushed commit has untracked may have private content.
+	selection.ignoredPaths = slices.DeleteFunc(selection.ignoredPaths, func(path string) bool { return isUnpushed[filekey.FromPath(path)] })
+	for _, path := range selection.ignoredPaths {
+		selection.uncommitted.Add(path)
+	}
+	for key, file := range named {
+		if _, isUncommitted := selection.uncommitted[key]; isUnpushed[key] || !isUncommitted {
+			selection.committed.Add(file.Path)
+		}
+	}
+	// A rewrite needs an abort first, and these edits must be saved before that.
+	editedPaths, err := branches.ListEditsInConflicts(ctx, r.repo)
+	if slices.ContainsFunc(editedPaths, pathspec.MatchFiles(named.ListPaths())) {
+		selection.needsAbort = false
+	}
+	return selection, err
+}
+
+// commitRescuedFiles returns the uncommitted versions of rescued, and a copy of HEAD with them on top. It moves no
+// branch, since a submit would publish that commit after an interrupted rescue.
+func commitRescuedFiles(
+	ctx context.Context, repo *gitrepo.Repository, rescued changeset.LocalFiles, ignoredPaths []string,
+) (inventory snapshot.Inventory, saved oid.ID, err error) {
+	changes, err := snapshot.ListChanges(ctx, repo)
+	if err != nil {
+		return inventory, saved, err
+	}
+	isRescued := pathspec.MatchFiles(rescued.ListPaths())
+	// Git lists a nested repository as a directory.
+	paths := slices.DeleteFunc(sliceutil.MapSlice(changes, guard.GetChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
+	paths = append(paths, ignoredPaths...)
+	if inventory, err = snapshot.ReadInventory(ctx, repo, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
+		return inventory, saved, err
+	}
+	if saved, err = snapshot.CommitInventory(ctx, repo, inventory, rescueSubject+"\n"); err == nil {
+		saved, err = annotateCommits(ctx, repo, saved)
+	}
+	return inventory, saved, err
+}
+
+// rescueByRewriting saves a copy of HEAD with the uncommitted changes that it takes, and then moves
+// to the rebuilt branch. The copy depends only on those, so a repeated attempt reuses the rescue branch.
+func (r *rescuer) rescueByRewriting(
+	ctx context.Context, branch api.Branch, selection rescueSelection, result *RescueResult,
+) error {
+	planner, err := r.newRescuePlanner(ctx, branch, selection.matcher)
+	if err != nil {
+		return err
+	}
+	planner.dropFiles(selection.committed.ListPaths())
+	rebuilt, rescued, err := planner.planRescue(ctx, selection.uncommitted)
+	if err != nil || len(rescued) == 0 {
+		return cmp.Or(err, merging.RefuseConflicts(rebuilt.MergePlan, merging.MergeOptions{}, "git causal merge"))
+	}
+	if err := rebasecheck.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selection.uncommitted); err != nil {
+		return err
+	}
+	if rebuilt.Tip, err = planner.restorePushedVersions(ctx, rebuilt.Tip); err != nil {
+		return err
+	}
+	inventory, saved, err := commitRescuedFiles(ctx, r.repo, rescued, selection.ignoredPaths)
+	if err != nil {
+		return err
+	}
+	if err := r.pushRescueBranch(ctx, saved, result); err != nil {
+		return err
+	}
+	oldTip := r.repo.Head
+	if err := r.moveToRebuiltBranch(ctx, rebuilt, inventory); err != nil {
+		return explainUnfinishedRescue(result.Branch, err)
+	}
+	if err := r.detector.ArchiveRescuedWork(ctx, oldTip, rebuilt.Tip); err != nil {
+		notice.NotifyInfo(r.reporter, "The rescued edits may still count as missing work, which git causal resend would send: "+err.Error())
+	}
+	if planner.isSquashed && rebuilt.Tip != r.repo.SharedBase {
+		notice.NotifyInfo(r.reporter, "A merge had brought in what cannot land, so your other changes are now one commit.")
+	}
+	result.addFiles(rescued.ListPaths())
+	result.NextCommand = "git causal submit"
+	if rebuilt.hasDiscard {
+		result.NextCommand = "git causal merge"
+	}
+	for _, source := range rebuilt.SquashedSources {
+		name, err := r.repo.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)
+		if err != nil {
+			return err
+		}
+		if name == "" {
+			continue
+		}
+		// A remote-tracking ref outlives its branch. The rescue is complete, so a failed request only omits the advice.
+		if current, _, err := r.server.GetBranch(ctx, name); err == nil && current.Tip != "" {
+			result.UnmergedBranches = append(result.UnmergedBranches, name)
+		}
+	}
+	return nil
+}
+
+// listRescuedFiles returns the files whose local change rebuilt lacks, with the uncommitted changes that build on them.
+func (r *rescuer) listRescuedFiles(
+	ctx context.Context, dropped changeset.LocalFiles, rebuilt rebuiltBranch, uncommitted changeset.LocalFiles,
+) (changeset.LocalFiles, error) {
+	rescued := maps.Clone(uncommitted)
+	if rebuilt.Tip != r.repo.Head {
+		changedPaths, err := history.ListChangedPaths(ctx, r.repo, r.repo.SharedBase, r.repo.Head)
+		if err != nil {
+			return nil, err
+		}
+		isChanged := pathspec.MatchFiles(changedPaths)
+		differentPaths, err := r.repo.ListDifferentPaths(ctx, r.repo.Head, rebuilt.Tip)
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range slices.Concat(differentPaths, dropped.ListPaths()) {
+			if isChanged(path) {
+				rescued.Add(path)
+			}
+		}
+	}
+	if len(rescued) == 0 {
+		return nil, nil
+	}
+	if err := r.addRecreatedFiles(ctx, rescued, dropped); err != nil {
+		return nil, err
+	}
+	return rescued, filestate.AddMoveHalves(ctx, r.repo, rescued)
+}
+
+// addRecreatedFiles adds to rescued each uncommitted file that follows a carried delete, if that delete needs one of
+// dropped. No commit changes the end of a move that was deleted since, so the planner's groups lack it.
+func (r *rescuer) addRecreatedFiles(ctx context.Context, rescued, dropped changeset.LocalFiles) error {
+	local, err := localcarry.ReadLocalCarries(ctx, r.repo, r.server, r.store, api.Branch{})
+	if err != nil {
+		return err
+	}
+	for key, file := range local.Files {
+		if !file.IsAbsent() || local.Changes[key].Change != changeset.ChangeUncommitted {
+			continue
+		}
+		for needed := range local.FindNeeded(func(other filekey.Key) bool { return other == key }) {
+			if dropped.HasPath(string(needed)) {
+				rescued.Add(file.Path)
+			}
+		}
+	}
+	return nil
+}
+
+// moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
+func (r *rescuer) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch, saved snapshot.Inventory) error {
+	err := r.tracker.MoveBranchDiscarding(ctx, cmp.Or(rebuilt.integrated, rebuilt.Tip), saved)
+	if refusal.IsObstructed(err) && !rebuilt.integrated.IsZero() {
+		notice.NotifyInfo(r.reporter, "The branch has newer changes to other files that you changed, so it was not pulled.")
+		err = r.tracker.MoveBranchDiscarding(ctx, rebuilt.Tip, saved)
+	}
+	return err
+}
+
+// annotateCommits returns a copy of tip that shares no unpushed commit with it. The commits that stay on the
+// working branch must not become another scope's, or the server would take their push for a cross-scope merge.
+func annotateCommits(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (oid.ID, error) {
+	return rewrite.Rewrite(ctx, repo, tip, rewrite.Rewriting{
+		Note: "\nRescued from branch " + repo.GetOperationBranch() + ".\n",
+	})
+}
+
+// pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
+func (r *rescuer) pushRescueBranch(ctx context.Context, saved oid.ID, result *RescueResult) error {
+	commit, err := r.repo.ReadCommit(saved)
+	if err != nil {
+		return err
+	}
+	date := commit.Committer.Time.Format(time.DateOnly)
+	var branch string
+	var request gittransfer.PushRequest
+	for _, prefix := range chain.ListRescuePrefixes(r.server.Credentials.GetAccountName()) {
+		branch = fmt.Sprintf("%s%s-%.8s", prefix, date, saved)
+		request = gittransfer.PushRequest{
+			Commit:  saved,
+			Ref:     api.BranchRefPrefix + branch,
+			Options: []string{api.PushOptionScope + "=" + branch},
+		}
+		if _, err = r.pusher.Push(ctx, request); api.GetCode(err) != api.CodeConflict {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	result.Branch, result.Revision = branch, saved.String()
+	return r.repo.Git.Run(ctx, "update-ref", request.Ref, saved.String())
+}

@@ -1,0 +1,200 @@
+package resend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lostwork"
+	"causal.example/causal/internal/cli/user/mergeplan"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/git/oid"
+)
+
+// keepLocally makes the user's commits in work unpushed work, and takes the other
+// missing commits off the local branches that follow work.Branch. It then archives work.
+func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) error {
+	tip, err := r.fetchServerTip(ctx, work.Branch)
+	if err == nil && tip.IsZero() {
+		tip, err = history.FindForkPoint(ctx, r.repo, work.Commit)
+	}
+	if err != nil {
+		return err
+	}
+	followers, err := history.ListFollowers(ctx, r.repo)
+	if err != nil {
+		return err
+	}
+	isKept := func(commit history.CommitSummary) bool {
+		return !r.options.Discards && (work.IsOwn[commit.ID] || r.options.IncludesOthers)
+	}
+	kept := slices.DeleteFunc(slices.Clone(work.Commits), func(commit history.CommitSummary) bool { return !isKept(commit) })
+	omitted := slices.DeleteFunc(slices.Clone(work.Commits), isKept)
+	hasKeptWork := len(kept) > 0 || (!work.LostTip.IsZero() && !r.options.Discards)
+	if hasKeptWork && len(followers[work.Branch]) == 0 {
+		if err := gitrepo.WriteRefs(ctx, r.repo.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
+			return err
+		}
+		followers[work.Branch] = []string{work.Branch}
+	}
+	newestKept := cmp.Or(work.LostTip, work.Commit)
+	if len(kept) > 0 {
+		newestKept = kept[0].ID
+	}
+	var carrier string // It is a follower that has the kept commits.
+	for _, follower := range followers[work.Branch] {
+		oldTip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		if err != nil {
+			return err
+		}
+		hasKept, err := r.repo.IsAncestor(ctx, newestKept, oldTip)
+		if err == nil && !tip.IsZero() {
+			err = r.omitFromFollower(ctx, work, follower, oldTip, tip, omitted)
+		}
+		if err != nil {
+			return err
+		}
+		if hasKept && carrier != work.Branch {
+			carrier = follower
+		}
+	}
+	archivedRef, err := lostwork.ArchiveWork(ctx, r.repo, r.store, work)
+	if err != nil {
+		return err
+	}
+	if hasKeptWork && r.manualTips[work.Branch] != work.Commit {
+		err = r.describeKeptWork(ctx, work, carrier, archivedRef, len(omitted) > 0)
+	}
+	if foreign := lostwork.SelectNonMerges(omitted); r.options.Discards {
+		r.addRemaining("Sent nothing to %s. Its missing commits are kept at %s", explain.FormatName(work.Branch), archivedRef)
+	} else if len(foreign) > 0 {
+		r.addRemaining("Commits of %s that are still missing from %s: %d. The clones that pushed them can resend them, and this one keeps them at %s",
+			lostwork.FormatAuthors(foreign), explain.FormatName(work.Branch), len(foreign), archivedRef)
+	}
+	return err
+}
+
+// describeKeptWork tells the user how to publish the commits of work that were not sent. carrier is the local branch that has them, or "".
+func (r *resender) describeKeptWork(ctx context.Context, work lostwork.MissingWork, carrier, archivedRef string, hasOmitted bool) error {
+	if _, hasManualStep := r.manualTips[work.Branch]; hasManualStep {
+		r.obstacles[work.Branch] = "it builds on the lost write above, which must be repeated first"
+	}
+	summary := fmt.Sprintf("Your push to %s was not repeated, because %s.", explain.FormatName(work.Branch),
+		cmp.Or(r.obstacles[work.Branch], "the branch is not where that push found it"))
+	if carrier == "" {
+		command := "git merge --no-edit " + shellescape.Quote(archivedRef)
+		if hasOmitted && len(work.ListCommits(true)) > 0 {
+			command = formatCherryPick(&work)
+		} else if hasOmitted {
+			command = fmt.Sprintf("git merge --no-edit %.12s", cmp.Or(work.LostTip, work.Commit))
+		}
+		r.addRemaining("%s No local branch has its commits any longer, and they are kept at %s\nIf they are still needed, on that branch:  %s",
+			summary, archivedRef, command)
+		return nil
+	}
+	summary += " Its commits are unpushed work on " + explain.FormatName(carrier) + ".\n"
+	command := "git switch " + shellescape.Quote(carrier) + " && "
+	tip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+carrier)
+	if err != nil {
+		return err
+	}
+	absentPaths, err := r.listAbsentContents(ctx, tip)
+	if err != nil || len(absentPaths) == 0 {
+		r.addRemaining("%sCheck them, then submit them:  %sgit causal submit", summary, command)
+		return err
+	}
+	base, err := history.FindForkPoint(ctx, r.repo, tip)
+	r.addRemaining("%sSubmit only their result, as one commit:  %sgit reset --soft %.12s && git causal submit -m \"Restore lost work\"", summary, command, base)
+	return err
+}
+
+// formatCherryPick returns the command that copies the user's commits in w, oldest first.
+func formatCherryPick(w *lostwork.MissingWork) string {
+	command := []string{"git cherry-pick"}
+	for _, commit := range slices.Backward(w.ListCommits(true)) {
+		command = append(command, fmt.Sprintf("%.12s", commit.ID))
+	}
+	return strings.Join(command, " ")
+}
+
+// omitFromFollower replaces oldTip, that of follower, by a copy on tip that lacks omitted. It does nothing if oldTip has none of those.
+func (r *resender) omitFromFollower(
+	ctx context.Context, work lostwork.MissingWork, follower string, oldTip, tip oid.ID, omitted []history.CommitSummary,
+) error {
+	rewriting, err := rewrite.PlanOmission(ctx, r.repo, oldTip, tip, sliceutil.MapSlice(omitted, func(commit history.CommitSummary) oid.ID { return commit.ID }))
+	if err != nil || len(rewriting.IsOmitted) == 0 {
+		return err
+	}
+	var paths []string
+	if !r.options.Discards {
+		if paths, err = rewrite.ListDependentPaths(ctx, r.repo, rewriting); err != nil {
+			return err
+		}
+	}
+	if len(paths) > 0 {
+		return refusal.Refuse(refusal.CodeMergeConflict,
+			fmt.Sprintf("Your commits on %s build on changes of %s to %s, which the server has lost too. The branch is unchanged.",
+				explain.FormatName(follower), lostwork.FormatAuthors(omitted), refusal.SummarizePaths(paths)),
+			"Repeat the command after their resend, or treat their commits as yours:  git causal resend --all",
+			"Or leave the missing commits in this clone only:  git causal resend --discard")
+	}
+	// A branch that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
+	branch, _, _ := r.server.GetBranch(ctx, work.Branch)
+	rewriting.Resolve = mergeplan.NewResolver(ctx, r.repo, r.server, cmp.Or(branch.Scope, api.DefaultScope))
+	newTip, err := rewrite.Rewrite(ctx, r.repo, oldTip, rewriting)
+	if err == nil {
+		err = r.moveLocalBranch(ctx, follower, oldTip, newTip)
+	}
+	if !refusal.IsObstructed(err) {
+		return err
+	}
+	remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
+	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
+		remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
+			tip, work.Commit, shellescape.Quote(follower))
+	}
+	return refusal.Refuse(refusal.CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
+}
+
+// moveLocalBranch also updates the worktree that has the branch checked out, if there is one.
+func (s *sender) moveLocalBranch(ctx context.Context, branch string, oldTip, newTip oid.ID) error {
+	if branch == s.repo.Branch {
+		return s.tracker.MoveBranch(ctx, newTip)
+	}
+	worktree, err := s.repo.OpenWorktree(ctx, branch)
+	if err != nil {
+		return err
+	}
+	if worktree == nil {
+		return s.repo.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+branch, newTip.String(), oldTip.String())
+	}
+	defer worktree.Close()
+	worktree.Git = s.repo.Git
+	worktree.Git.Directory = worktree.Root
+	return checkout.MoveBranch(ctx, worktree, newTip)
+}
+
+// followRepeatedPushes fast-forwards the current branch to its repeated pushes, which a pull without setup may have dropped from it.
+func (r *resender) followRepeatedPushes(ctx context.Context) error {
+	name := cmp.Or(r.repo.GetUpstream(r.repo.Branch), r.repo.Branch)
+	if !slices.ContainsFunc(r.result.Repeated, func(push RepeatedPush) bool { return push.Branch == name }) {
+		return nil
+	}
+	isBehind, err := r.repo.IsAncestor(ctx, r.repo.Head, r.serverTips[name])
+	if err != nil || !isBehind || r.repo.Head == r.serverTips[name] {
+		return err
+	}
+	return r.tracker.MoveBranch(ctx, r.serverTips[name])
+}

@@ -1,0 +1,379 @@
+// Package resend is "git causal resend".
+package resend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lostwork"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/plan/resend"
+	"causal.example/causal/internal/cli/user/privatebranch"
+	"causal.example/causal/internal/cli/user/push"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/submission"
+	"causal.example/causal/internal/git/oid"
+)
+
+// sender repeats lost pushes.
+type sender struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
+
+	tracker    *branches.Tracker
+	reconciler *lockledger.Reconciler
+	detector   *lostwork.Detector
+	manager    *privatebranch.Manager
+	pusher     *push.Pusher
+}
+
+func newSender(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *sender {
+	return &sender{
+		repo: repo, server: server, store: store, reporter: reporter,
+		tracker:    branches.NewTracker(repo, server, reporter),
+		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
+		detector:   lostwork.NewDetector(repo, server, store, reporter),
+		manager:    privatebranch.NewManager(repo, server, store, reporter),
+		pusher:     push.NewPusher(repo, server, store, reporter),
+	}
+}
+
+// ResendOptions are the arguments of Resend.
+type ResendOptions struct {
+	// IncludesOthers treats the missing commits of other users as the user's own.
+	IncludesOthers bool
+	// Discards sends nothing, and only removes the missing commits from the local branches.
+	Discards bool
+}
+
+// ResendResult is the result of Resend.
+type ResendResult struct {
+	Repeated []RepeatedPush `json:"repeated"`
+	// Remaining describes what the server lacks, or has again, and was left to the user.
+	Remaining []string `json:"remaining"`
+}
+
+// RepeatedPush is a lost push that the server has accepted again.
+type RepeatedPush struct {
+	Branch   string `json:"branch"`
+	Revision string `json:"revision"`
+}
+
+// resender is the state of one Resend.
+type resender struct {
+	*sender
+	options ResendOptions
+	result  ResendResult
+	// serverTips caches the fetched tips by branch. It has zero for an absent branch.
+	serverTips map[string]oid.ID
+	// obstacles has, by branch, why its last push was not repeated, if that is not another tip.
+	obstacles map[string]string
+	// manualTips has, by branch, the tip that a listed command pushes.
+	manualTips map[string]oid.ID
+}
+
+func (r *resender) addRemaining(format string, arguments ...any) {
+	r.result.Remaining = append(r.result.Remaining, strings.Split(fmt.Sprintf(format, arguments...), "\n")...)
+}
+
+// Resend repeats the clone's lost fast-forwards exactly, each only on the tip that it replaced the first time. It publishes
+// nothing else: the user's other missing commits become unpushed work, and the other lost writes are listed. It can be repeated.
+func (s *sender) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
+	r := &resender{
+		sender: s, options: options, result: ResendResult{Repeated: []RepeatedPush{}, Remaining: []string{}},
+		serverTips: map[string]oid.ID{}, obstacles: map[string]string{}, manualTips: map[string]oid.ID{},
+	}
+	s.server.HasCheckedMissingWork = true
+	err := r.run(ctx)
+	if err != nil {
+		// A refusal replaces the result, and a repetition would not report these again.
+		notice.NotifyInfo(s.reporter, r.result.Describe()...)
+	}
+	return r.result, err
+}
+
+// Describe returns the lines for the user.
+func (r ResendResult) Describe() []string {
+	return append(sliceutil.MapSlice(r.Repeated, func(push RepeatedPush) string {
+		return fmt.Sprintf("Pushed %.12s to %s again.", push.Revision, explain.FormatName(push.Branch))
+	}), r.Remaining...)
+}
+
+func (r *resender) run(ctx context.Context) error {
+	if err := branches.RequireBranch(ctx, r.repo, "git causal resend"); err != nil {
+		return err
+	}
+	_, isStale, err := r.server.ListScopes(ctx)
+	if err := connection.RequireCurrent(isStale, err); err != nil {
+		return err
+	}
+	missing, _, err := r.detector.FindMissingWork(ctx)
+	if err == nil && len(missing) > 0 && !r.options.Discards {
+		if err = r.repeatPushes(ctx, missing); err == nil {
+			missing, _, err = r.detector.FindMissingWork(ctx)
+		}
+	}
+	if err == nil {
+		err = r.listManualSteps(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// A refusal for one branch does not stop the others.
+	for _, work := range missing {
+		err = cmp.Or(err, r.keepLocally(ctx, work))
+	}
+	if err = cmp.Or(err, r.followRepeatedPushes(ctx)); err != nil {
+		return err
+	}
+	return r.listUnrecordedRefs(ctx, missing)
+}
+
+// fetchServerTip returns the tip of the branch called name, or zero if the server has none.
+func (r *resender) fetchServerTip(ctx context.Context, name string) (oid.ID, error) {
+	if tip, isFetched := r.serverTips[name]; isFetched {
+		return tip, nil
+	}
+	tip := oid.Zero
+	branch, isStale, err := r.server.GetBranch(ctx, name)
+	if branches.IsUnpushedBranch(branch, err) {
+		err = nil
+	} else if err = connection.RequireCurrent(isStale, err); err == nil {
+		tip, err = branches.FetchBranch(ctx, r.repo, r.server, branch)
+	}
+	if err == nil {
+		r.serverTips[name] = tip
+	}
+	return tip, err
+}
+
+// repeatPushes repeats the lost pushes in their original order, so that a branch precedes its merge and a trunk its scope's branches.
+func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingWork) error {
+	record, err := r.store.ReadPushRecord()
+	if err != nil {
+		return err
+	}
+	// A push may start from another branch's commits, which their authors may have sent again.
+	r.server.FollowReplica()
+	if err := lfsfiles.FetchTrackedBranches(ctx, r.repo); err != nil {
+		return err
+	}
+	updates := slices.DeleteFunc(record.Updates, func(update localstate.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
+	for _, work := range missing {
+		// Of two tips of one branch, a forced update has removed one, and no record says which.
+		isOnlyTip := !slices.ContainsFunc(missing, func(other lostwork.MissingWork) bool {
+			return other.Branch == work.Branch && other.Commit != work.Commit
+		})
+		if isOnlyTip && (work.Kind == history.KeptProvisional || r.options.IncludesOthers) {
+			updates = append(updates, localstate.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
+		}
+	}
+	graph := lostwork.NewCommitGraph(ctx, r.repo)
+	for _, update := range updates {
+		branch := update.GetBranch()
+		tip, err := r.fetchServerTip(ctx, branch)
+		if err != nil {
+			return err
+		}
+		hasOnlyOwnCommits := r.options.IncludesOthers || !slices.ContainsFunc(missing, func(work lostwork.MissingWork) bool {
+			return work.Branch == branch && !update.HasOldTip && slices.ContainsFunc(work.Commits, func(commit history.CommitSummary) bool {
+				return !work.IsOwn[commit.ID] && graph.FindMergeBase(commit.ID, update.NewTip) == commit.ID && graph.FindMergeBase(commit.ID, tip) != commit.ID
+			})
+		})
+		action := resend.Decide(update, tip, hasOnlyOwnCommits, graph)
+		if action == resend.ActionRepeat && slices.ContainsFunc(missing, func(work lostwork.MissingWork) bool {
+			return work.Branch == branch && resend.HaveDiverged(graph, work.Commit, update.NewTip)
+		}) {
+			action, r.obstacles[branch] = resend.ActionKeepLocal, "the branch has also had a tip without it, so a forced push may have removed it"
+		}
+		if graph.Err != nil {
+			return graph.Err
+		}
+		if action == resend.ActionRepeat {
+			if err := r.repeatPush(ctx, update, tip); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// repeatPush moves the branch of update from oldTip to update.NewTip. A refusal that a repetition would not cure goes to r.obstacles.
+func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) error {
+	branch := update.GetBranch()
+	absentPaths, err := r.listAbsentContents(ctx, update.NewTip)
+	if err != nil || len(absentPaths) > 0 {
+		r.obstacles[branch] = "neither this clone nor the server has a version of " + refusal.SummarizePaths(absentPaths)
+		return err
+	}
+	switch err := r.pushUnderLocks(ctx, update, oldTip); api.GetCode(err) {
+	case api.CodeRefMoved:
+		delete(r.serverTips, branch)
+	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
+		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
+		r.obstacles[branch] = "the server refuses it now"
+	default:
+		if err != nil {
+			return err
+		}
+		r.serverTips[branch] = update.NewTip
+		r.result.Repeated = append(r.result.Repeated, RepeatedPush{Branch: branch, Revision: update.NewTip.String()})
+	}
+	return nil
+}
+
+// listAbsentContents returns the paths of the blobs and LFS objects that a push of commit needs, and that neither the clone nor the server has.
+func (s *sender) listAbsentContents(ctx context.Context, commit oid.ID) ([]string, error) {
+	absent, err := lfsfiles.ListAbsentVersions(ctx, s.repo, commit)
+	if err == nil && len(absent) > 0 {
+		_ = lfsfiles.FetchFiles(ctx, s.repo, absent) // The next listing shows what the server lacks.
+		absent, err = lfsfiles.ListAbsentVersions(ctx, s.repo, commit)
+	}
+	if err == nil && len(absent) == 0 {
+		var files []lfsfiles.PointerFile
+		if files, err = lfsfiles.ListIntroducedPointerFiles(ctx, s.repo, commit); err == nil {
+			absent, err = s.tracker.GetCache().SelectLostVersions(ctx, files, true)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file gitrepo.File) string { return file.Path })))), err
+}
+
+// pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.
+func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) (err error) {
+	request := gittransfer.PushRequest{Commit: update.NewTip, Ref: update.Ref, ReplacedTip: oldTip, Options: update.Options}
+	base, branch := oldTip, api.Branch{}
+	if oldTip.IsZero() {
+		var scopeOptions []string
+		if base, err = history.FindForkPoint(ctx, r.repo, update.NewTip); err == nil {
+			branch, scopeOptions, err = restoreBranch(ctx, r.server, r.store, update.GetBranch(), base)
+		}
+		request.Options = slices.Concat(request.Options, scopeOptions)
+	} else {
+		branch, _, err = r.server.GetBranch(ctx, update.GetBranch())
+	}
+	if err == nil && branch.Scope != "" {
+		var carryCommit oid.ID
+		if carryCommit, err = r.repeatCarry(ctx, branch.Scope, update.NewTip); err != nil {
+			return err
+		}
+		if !carryCommit.IsZero() {
+			defer func() {
+				err = cmp.Or(err, privatebranch.DropPrivateBranch(context.WithoutCancel(ctx), r.repo, r.server))
+			}()
+		}
+		var locks []api.Lock
+		locks, err = r.lockChangedFiles(ctx, branch, cmp.Or(carryCommit, base), update.NewTip)
+		defer func() { err = cmp.Or(err, r.reconciler.ReleaseOwnLocks(context.WithoutCancel(ctx), locks)) }()
+	}
+	if err == nil {
+		_, err = r.pusher.Push(ctx, request)
+	}
+	if err != nil {
+		return err
+	}
+	return gittransfer.WriteTrackingRef(ctx, r.repo, update.GetBranch(), update.NewTip)
+}
+
+// repeatCarry makes the last carry among the unpushed ancestors of tip the private branch, as "lock --sync" had: only
+// that base revision can lock the carried files. It returns zero if there is none, or if the server refuses it.
+// It replaces an earlier private branch, which the next sync pushes again.
+func (r *resender) repeatCarry(ctx context.Context, scope string, tip oid.ID) (oid.ID, error) {
+	commits, err := history.ListUnpushed(ctx, r.repo, tip)
+	for _, id := range slices.Backward(commits) {
+		commit, err := r.repo.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if !carry.IsCarryCommit(commit) {
+			continue
+		}
+		base := r.repo.BaseRevision
+		err = r.manager.PushPrivateBranch(ctx, scope, id, commit.Parents[0])
+		if r.repo.BaseRevision = base; submission.IsRefusedEdit(err) {
+			return oid.Zero, nil
+		}
+		return id, err
+	}
+	return oid.Zero, err
+}
+
+// restoreBranch registers a branch that the server has lost in the scope that the clone
+// remembers. If that scope is lost too, it returns the push option that creates it.
+func restoreBranch(
+	ctx context.Context, server *connection.Connection, store *localstate.Store,
+	name string,
+	base oid.ID,
+) (_ api.Branch, pushOptions []string, _ error) {
+	ledger, err := store.ReadLedger()
+	if err != nil || base.IsZero() {
+		return api.Branch{Name: name}, nil, err
+	}
+	record, err := store.ReadPushRecord()
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	list, _, err := server.ListScopes(ctx)
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	request := api.RegisterBranchRequest{Name: name, BaseRevision: base.String()}
+	if scopeName := cmp.Or(record.FindLastUpdate(api.BranchRefPrefix+name).Scope, ledger.Scopes[name]); scopeName != "" {
+		index := slices.IndexFunc(list.Scopes, func(scope api.Scope) bool { return scope.Name == scopeName })
+		if index < 0 {
+			return api.Branch{Name: name}, []string{api.PushOptionScope + "=" + scopeName}, nil
+		}
+		request.Parent = list.Scopes[index].Trunk
+	}
+	branch, err := server.RegisterBranch(ctx, request)
+	if api.GetCode(err) == api.CodeUnknownBranch {
+		return api.Branch{Name: name}, nil, nil // The name's pattern gives a scope that only a push creates.
+	}
+	return branch, nil, err
+}
+
+// lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
+// It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
+func (s *sender) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
+	changedPaths, err := history.ListPathsChangedByUnpushed(ctx, s.repo, commit)
+	if err != nil {
+		return nil, err
+	}
+	request := api.LockRequest{Branch: branch.Name, BaseRevision: connection.FormatID(base), SkipMergeable: true}
+	statuses, _, err := filestate.CheckFiles(ctx, s.server, s.reporter, branch, request.BaseRevision, changedPaths)
+	if err != nil {
+		return nil, err
+	}
+	var freePaths []string
+	for _, status := range statuses {
+		if !status.IsMergeable && status.Lock == nil && !status.IsBranchBehind && !status.IsBaseBehind {
+			freePaths = append(freePaths, status.Path)
+		}
+	}
+	var locks []api.Lock
+	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
+		granted, err := lockledger.SendLockRequest(ctx, s.server, s.store, request)
+		if err != nil {
+			return locks, err
+		}
+		locks = append(locks, granted...)
+	}
+	return locks, nil
+}

@@ -1,0 +1,95 @@
+// Package scope is "git causal scope".
+package scope
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/push"
+	"causal.example/causal/internal/cli/user/refusal"
+)
+
+// ScopesResult is the result of the scope commands.
+type ScopesResult struct {
+	// Current is the scope of the current branch, or "" if that is ambiguous.
+	Current string `json:"current"`
+	api.ScopeList
+}
+
+// ListScopes returns the repository's scopes and name patterns.
+func ListScopes(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection) (ScopesResult, error) {
+	scopes, _, err := server.ListScopes(ctx)
+	if err != nil || len(scopes.Scopes) == 0 {
+		return ScopesResult{ScopeList: scopes}, err
+	}
+	branch, _, err := branches.FindBranch(ctx, repo, server)
+	if api.GetCode(err) == api.CodeAmbiguousScope {
+		err = nil
+	}
+	return ScopesResult{Current: branch.Scope, ScopeList: scopes}, err
+}
+
+// CreateScope creates a scope by pushing its trunk, a branch that the server does
+// not have yet. trunk defaults to name. startPoint defaults to the local branch
+// trunk, or else to the base revision, which publishes nothing.
+func CreateScope(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, name, trunk, startPoint string) (api.Scope, error) {
+	scope := api.Scope{Name: name, Trunk: cmp.Or(trunk, name)}
+	scopes, _, err := server.ListScopes(ctx)
+	if err != nil {
+		return scope, err
+	}
+	if slices.ContainsFunc(scopes.Scopes, func(other api.Scope) bool { return other.Name == name }) {
+		return scope, refusal.Refuse(api.CodeConflict, "Scope "+explain.FormatName(name)+" already exists.", "List the scopes:  git causal scope list")
+	}
+	if existing, _, err := server.GetBranch(ctx, scope.Trunk); !branches.IsUnpushedBranch(existing, err) {
+		return scope, cmp.Or(err, error(refusal.Refuse(api.CodeConflict,
+			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
+			"Name a new branch as the trunk:  git causal scope create "+explain.QuotePaths(name)+" --trunk BRANCH")))
+	}
+	commit, err := repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
+	if err != nil {
+		return scope, err
+	}
+	isLocalBranch := startPoint == "" && !commit.IsZero()
+	if startPoint == "" {
+		commit = cmp.Or(commit, repo.SharedBase)
+	}
+	if commit.IsZero() {
+		return scope, refusal.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
+	}
+	if _, err := push.NewPusher(repo, server, store, reporter).Push(ctx, gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
+		return scope, err
+	}
+	if isLocalBranch {
+		push.ReportRecordFailure(reporter, gittransfer.RecordPush(ctx, repo, scope.Trunk, commit))
+		return scope, nil
+	}
+	return scope, server.FetchCommits(ctx, []string{scope.Trunk}, nil)
+}
+
+// EditPatterns replaces the name patterns by what edit makes of them.
+func EditPatterns(ctx context.Context, server *connection.Connection, edit func([]api.ScopePattern) ([]api.ScopePattern, error)) (api.ScopeList, error) {
+	scopes, _, err := server.ListScopes(ctx)
+	if err != nil {
+		return scopes, err
+	}
+	patterns, err := edit(slices.Clone(scopes.Patterns))
+	if err != nil {
+		return scopes, err
+	}
+	return server.SetPatterns(ctx, api.SetPatternsRequest{Patterns: patterns, Expected: scopes.Patterns})
+}
+
+// ArchiveScope archives a scope, or reopens it.
+func ArchiveScope(ctx context.Context, server *connection.Connection, name string, isArchived bool) (api.ScopeList, error) {
+	return server.ArchiveScope(ctx, api.ArchiveScopeRequest{Scope: name, Archived: isArchived})
+}

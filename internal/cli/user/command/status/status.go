@@ -1,0 +1,282 @@
+// Package status is "git causal status".
+package status
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/mergeplan"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/prefetch"
+	"causal.example/causal/internal/cli/user/rebasecheck"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/submission"
+	"causal.example/causal/internal/git/filekey"
+)
+
+// inspector collects the status.
+type inspector struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
+
+	tracker    *branches.Tracker
+	checker    *filestate.Checker
+	reconciler *lockledger.Reconciler
+	planner    *submission.Planner
+}
+
+func newInspector(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *inspector {
+	return &inspector{
+		repo: repo, server: server, store: store, reporter: reporter,
+		tracker:    branches.NewTracker(repo, server, reporter),
+		checker:    filestate.NewChecker(repo, server, store, reporter),
+		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
+		planner:    submission.NewPlanner(repo, server, store, reporter),
+	}
+}
+
+// StatusResult is the result of Status.
+type StatusResult struct {
+	Branch string `json:"branch"`
+	Scope  string `json:"scope"`
+	filestate.Freshness
+	Files []filestate.FileReport `json:"files"`
+	// Taken are the files with work from other branches that this branch does not have on the server.
+	Taken []filestate.TakenFile `json:"taken"`
+	// Waiters are the queues of the user's locks in Files.
+	Waiters         lockledger.Waiters      `json:"waiters"`
+	OtherScopeLocks lockset.OtherScopeLocks `json:"other_scope_locks"`
+}
+
+// Status reports on the changed files and the user's locks that arguments
+// select, and on each file that they name.
+func (i *inspector) Status(ctx context.Context, arguments []string) (StatusResult, error) {
+	var (
+		files          changeset.LocalFiles
+		branch         api.Branch
+		own            lockledger.Contact
+		local, network errgroup.Group
+	)
+	local.Go(func() (err error) { files, err = changeset.ScanChanges(ctx, i.repo); return err })
+	network.Go(func() (err error) { own, err = i.reconciler.Reconcile(ctx); return err })
+	network.Go(func() (err error) { branch, err = branches.FindOperationBranch(ctx, i.repo, i.server); return err })
+	network.Go(func() error { return i.reportDiverged(ctx) })
+	networkError := network.Wait()
+	if err := local.Wait(); err != nil {
+		return StatusResult{}, err
+	}
+	if networkError == nil && branch.Name != i.repo.Branch && !i.repo.TrackingTip.IsZero() {
+		files, networkError = branches.RescanNewBranch(ctx, i.repo, files)
+	}
+	result := StatusResult{Branch: i.repo.GetOperationBranch(), Scope: branch.Scope, Freshness: filestate.NewFreshness(time.Now(), false)}
+	if branch.Scope != "" {
+		// A replica without a majority still has newer records than the view.
+		network.Go(func() error {
+			return cmp.Or(lockledger.RememberScope(i.repo, i.store, branch), i.reconciler.RefreshViewQuickly(ctx, branch.Scope))
+		})
+	}
+	var refusedPaths []string
+	if networkError == nil {
+		refusedPaths, networkError = i.planner.AddRefusedCarries(ctx, branch.Scope, files)
+	}
+	if networkError == nil {
+		if files, networkError = selectFiles(i.repo, i.server, files, own.Locks, branch.Scope, arguments); networkError == nil {
+			result.Files, networkError = i.checker.AssessOnline(ctx, branch, files)
+			submission.MarkInseparableCarries(result.Files, refusedPaths)
+		}
+	}
+	err := cmp.Or(network.Wait(), networkError)
+	// An empty repository has no branch to ask about, and the empty view is exact.
+	if isEmpty := api.GetCode(err) == api.CodeUnknownBranch; isEmpty || connection.IsOffline(err) {
+		result, err = i.getOfflineStatus(ctx, files, arguments)
+		result.IsOffline = !isEmpty
+	}
+	if err != nil {
+		return result, err
+	}
+	if result.OtherScopeLocks, err = lockset.ListOtherScopeLocks(i.repo, i.server, i.store, result.Scope, arguments); err != nil {
+		return result, err
+	}
+	var shownLocks []api.Lock
+	for _, file := range result.Files {
+		if file.Lock != nil {
+			shownLocks = append(shownLocks, *file.Lock)
+		}
+	}
+	result.Waiters = own.Waiters.SelectLocks(shownLocks)
+	if err := i.checker.MarkEditsOnOtherBranches(ctx, result.Files); err != nil {
+		return result, err
+	}
+	if err := mergeplan.MarkConfirmedDiscards(ctx, i.repo, i.store, result.Files); err != nil {
+		return result, err
+	}
+	if err := submission.MarkAmendedCarries(ctx, i.repo, i.server, result.Files); err != nil {
+		return result, err
+	}
+	if err := guard.MarkUnchosenChanges(ctx, i.repo, i.reporter, result.Files); err != nil {
+		return result, err
+	}
+	result.Taken, err = i.listTakenFiles(ctx, result, arguments)
+	if err != nil {
+		return result, err
+	}
+	if err := i.markUnchosenEdits(ctx, &result); err != nil {
+		return result, err
+	}
+	if err := guard.MarkPlaceholders(ctx, i.repo, result.Files); err != nil {
+		return result, err
+	}
+	if len(arguments) == 0 {
+		if err := prefetch.ReportPlaceholders(ctx, i.repo, i.reporter); err != nil {
+			return result, err
+		}
+	}
+	if err := i.markLostContents(ctx, result); err != nil {
+		return result, err
+	}
+	err = i.adviseDuringOperation(ctx, result)
+	markReadOnlyFiles(i.repo, result.Files)
+	return result, err
+}
+
+// markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
+func markReadOnlyFiles(repo *gitrepo.Repository, reports []filestate.FileReport) {
+	for index := range reports {
+		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == "" && snapshot.IsReadOnly(repo, report.Path) {
+			report.IsSafeToEdit, report.Problem = false, cmp.Or(report.Problem, "The file is read-only.")
+			report.NextCommand = "git causal edit " + explain.QuotePaths(report.Path)
+		}
+	}
+}
+
+// adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.
+func (i *inspector) adviseDuringOperation(ctx context.Context, result StatusResult) error {
+	operation := i.repo.GetOperationInProgress()
+	if operation == "" {
+		return nil
+	}
+	changes, err := snapshot.ListChanges(ctx, i.repo)
+	if err != nil {
+		return err
+	}
+	isResolved := !slices.ContainsFunc(changes, snapshot.Change.IsUnmerged)
+	abortCommand, err := branches.FormatAbortCommand(ctx, i.repo)
+	if err != nil {
+		return err
+	}
+	_, rebaseCure, err := rebasecheck.FindRebaseCure(ctx, i.repo, i.store)
+	if err != nil {
+		return err
+	}
+	for index := range result.Files {
+		file := &result.Files[index]
+		isPlainLock := file.State == filestate.StateUnlocked && file.Change != changeset.ChangeNone && i.repo.Branch != ""
+		switch {
+		case file.NeedsRescue && rebaseCure != "":
+			file.NextCommand = rebaseCure
+		case file.NeedsRescue && (file.HasStaleCommit || file.Change != changeset.ChangeUncommitted):
+			file.NextCommand = abortCommand + " && " + file.NextCommand
+		case file.State != filestate.StateConflict && !isPlainLock:
+			file.NextCommand = ""
+		}
+		isResolved = isResolved && file.State != filestate.StateConflict
+	}
+	lines := []string{branches.DescribeUnfinished(operation)}
+	switch {
+	case isResolved:
+		command, err := branches.GetContinueCommand(ctx, i.repo)
+		if err != nil {
+			return err
+		}
+		lines = append(lines, "Finish it:  "+command)
+	case result.IsOffline:
+		lines = append(lines, "To keep working offline, cancel it, which discards what you have resolved:  "+abortCommand)
+	}
+	notice.NotifyInfo(i.reporter, lines...)
+	return nil
+}
+
+// reportDiverged tells of the user's pushes to a cut-off office that could not be replayed.
+func (i *inspector) reportDiverged(ctx context.Context) error {
+	refs, _, err := i.server.ListDiverged(ctx, i.server.Credentials.GetAccountName())
+	for _, ref := range refs {
+		notice.NotifyInfo(i.reporter, explain.DescribeDiverged(ref, i.repo.Remote))
+	}
+	return err
+}
+
+// selectFiles adds the user's locks in scope to the changed files, and applies arguments.
+func selectFiles(repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, locks []api.Lock, scope string, arguments []string) (changeset.LocalFiles, error) {
+	for _, lock := range locks {
+		if lock.Scope == scope && lockset.IsUsersLock(server, &lock) {
+			files.Add(lock.Path)
+		}
+	}
+	if len(arguments) == 0 {
+		return files, nil
+	}
+	selectors, err := selection.ParseLockSelectors(repo, arguments)
+	for _, selector := range selectors {
+		if selector.IsSingleFile() {
+			files.Add(selector.Path)
+		}
+	}
+	matcher := pathspec.NewMatcher(selectors)
+	maps.DeleteFunc(files, func(_ filekey.Key, file changeset.LocalFile) bool { return !matcher.Match(file.Path) })
+	return files, err
+}
+
+func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalFiles, arguments []string) (StatusResult, error) {
+	view, err := i.checker.ReadLocalView(ctx, "")
+	result := StatusResult{Branch: i.repo.Branch, Scope: view.Scope, Freshness: filestate.NewFreshness(view.UpdatedAt, true)}
+	if err != nil {
+		return result, err
+	}
+	if files, err = selectFiles(i.repo, i.server, files, slices.Collect(maps.Values(view.Locks)), view.Scope, arguments); err != nil {
+		return result, err
+	}
+	statuses, err := filestate.CheckFilesOffline(ctx, i.repo, view, files.ListPaths())
+	if err == nil {
+		result.Files, err = filestate.AssessWith(ctx, i.repo, i.server, files, statuses, func(changed []*filestate.AssessedFile) error {
+			return filestate.PlaceOffline(ctx, i.repo, changed, files)
+		})
+	}
+	return result, err
+}
+
+// markLostContents corrects the reports of files that cannot be pushed, because an LFS object of theirs is gone.
+func (i *inspector) markLostContents(ctx context.Context, result StatusResult) error {
+	if !slices.ContainsFunc(result.Files, func(file filestate.FileReport) bool { return file.Change != changeset.ChangeNone }) {
+		return nil
+	}
+	isLost, err := i.tracker.GetCache().ListLostPaths(ctx, i.repo.BaseRevision, !result.IsOffline)
+	for index := range result.Files {
+		// The server has a carried version, even if it cannot be asked.
+		if file := &result.Files[index]; isLost[file.Path] && file.State != filestate.StateCarried {
+			file.IsSafeToEdit, file.IsSafeToPush = false, false
+			file.Problem = "The content of a staged or committed version is no longer in this clone, " +
+				"so it cannot be pushed. Stage the file again, or amend that commit."
+		}
+	}
+	return err
+}

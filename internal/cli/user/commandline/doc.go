@@ -1,0 +1,2 @@
+// Package commandline has the options of the commands that advice repeats, and formats them as command lines.
+package commandline

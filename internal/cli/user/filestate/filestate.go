@@ -1,0 +1,354 @@
+// Package filestate determines, for each changed or locked file, whether its local edit can land.
+package filestate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+)
+
+// Checker compares local files with their chains, or offline with the lock view.
+type Checker struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
+}
+
+// NewChecker does no I/O.
+func NewChecker(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *Checker {
+	return &Checker{repo: repo, server: server, store: store, reporter: reporter}
+}
+
+// State is the standing of a local file in its scope.
+type State string
+
+// Values of State.
+const (
+	// StateLocked means that the user holds the lock and has the head.
+	StateLocked State = "locked"
+	// StateMergeable means that the file takes no locks.
+	StateMergeable State = "mergeable"
+	// StateNew means that the scope has no such file, so its creation needs no lock.
+	StateNew State = "new"
+	// StateCarried means that the change only takes over a pushed edit.
+	StateCarried State = "carried"
+	// StateUnlocked means that the lock is free.
+	StateUnlocked State = "unlocked"
+	// StateHeld means that another user holds the lock.
+	StateHeld State = "held"
+	// StateElsewhere means that the user holds the lock in another working copy.
+	StateElsewhere State = "elsewhere"
+	// StateBehind means that the file is not edited and lacks the head.
+	StateBehind State = "behind"
+	// StateConflict means that the file is edited and lacks the head, or has an unresolved conflict.
+	StateConflict State = "conflict"
+)
+
+// FileReport says whether a file is safe to edit and to push.
+type FileReport struct {
+	Path         string           `json:"path"`
+	Change       changeset.Change `json:"change"`
+	State        State            `json:"state"`
+	IsSafeToEdit bool             `json:"safe_to_edit"`
+	IsSafeToPush bool             `json:"safe_to_push"`
+	Lock         *api.Lock        `json:"lock,omitempty"`
+	// IsDeleted reports that the change removes the file.
+	IsDeleted bool `json:"is_deleted,omitempty"`
+	// MissingLink is the head, if the working copy lacks it.
+	MissingLink *api.Link `json:"missing_link,omitempty"`
+	// Problem says why the file is not safe, if State alone does not.
+	Problem string `json:"problem,omitempty"`
+	// NextCommand makes the file safe. It is empty if only a text editor can.
+	NextCommand string `json:"next_command,omitempty"`
+
+	// TakenLink is the head, if the trunk lacks it and the change brings it to the branch.
+	TakenLink *api.Link `json:"-"`
+	// retractedLinks are the void links after the head, if the change is an edit of that head.
+	retractedLinks []api.Link
+	// DiscardsEdit reports a merge that only the option overwrite can push.
+	DiscardsEdit bool `json:"-"`
+	// NeedsRescue reports a conflict that only a rescue resolves.
+	NeedsRescue bool `json:"-"`
+	// HasStaleCommit reports that HEAD has the conflicting edit, so a rescue must rewrite the branch.
+	HasStaleCommit bool `json:"-"`
+}
+
+// IsUnpushableEdit reports an edit that cannot land as it is.
+func (f FileReport) IsUnpushableEdit() bool {
+	return f.NeedsRescue || (f.State == StateHeld && f.Change != changeset.ChangeNone && !f.IsSafeToPush)
+}
+
+// RefuseUnpushableEdit explains why an edit cannot land.
+func (f FileReport) RefuseUnpushableEdit() *api.Refusal {
+	name := explain.FormatName(f.Path)
+	cure := "Save your version and make the branch pushable:  git causal rescue " + explain.QuotePaths(f.Path)
+	var result *api.Refusal
+	switch {
+	case f.Problem != "":
+		result = refusal.Refuse(refusal.CodeLocalEdits, name+": "+f.Problem, cure)
+	case f.State == StateConflict:
+		lines := []string{
+			"Your " + string(f.Change) + " edit of " + name + " conflicts with a newer edit.",
+			explain.DescribeLink(f.MissingLink), cure,
+		}
+		result = refusal.Refuse(refusal.CodeLocalEdits, append(lines, explain.AdviseRetract(f.MissingLink)...)...)
+		result.MissingLink, result.MissingRevision = f.MissingLink, f.MissingLink.Revision
+	default:
+		cause := "because " + f.Lock.Owner.Name + " holds the lock."
+		result = refusal.Refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, "+cause, cure)
+	}
+	result.Path, result.Lock = f.Path, f.Lock
+	return result
+}
+
+// AddMoveHalves adds to selected the other ends of its uncommitted moves, and the changed sidecars of all its files
+// and directories.
+func AddMoveHalves(ctx context.Context, repo *gitrepo.Repository, selected changeset.LocalFiles) error {
+	moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+	if err != nil {
+		return err
+	}
+	changes, err := snapshot.ListChanges(ctx, repo)
+	changed, isCreatedOrDeleted := changeset.LocalFiles{}, map[string]bool{}
+	for _, change := range changes {
+		changed.Add(change.Path)
+		committed, err := repo.LookUpFile(repo.Head, change.Path)
+		if err != nil {
+			return err
+		}
+		isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !repo.IsOnDisk(change.Path)
+	}
+	for oldCount := 0; oldCount < len(selected); {
+		oldCount = len(selected)
+		for _, path := range moves.ListConnected(selected.HasPath) {
+			selected.Add(path)
+		}
+		for key, file := range changed {
+			switch owner, isSidecar := filekey.GetSidecarOwner(key); {
+			case !isSidecar:
+			case selected.HasPath(string(owner)):
+				selected.Add(file.Path)
+			case selected.HasPath(file.Path) && changed.HasPath(string(owner)):
+				selected.Add(changed[owner].Path)
+			}
+		}
+	}
+	AddDirectorySidecars(selected, isCreatedOrDeleted, MatchEveryPath)
+	return err
+}
+
+// CheckFiles asks the server about any number of paths. branch is from FindBranch.
+func CheckFiles(
+	ctx context.Context, server *connection.Connection, reporter notice.Reporter, branch api.Branch, baseRevision string, paths []string,
+) (statuses []api.FileStatus, isStale bool, err error) {
+	defer reporter.StartSpinner("Checking", len(paths))()
+	for batch := range slices.Chunk(paths, api.MaxBatchSize) {
+		reply, isBatchStale, err := server.CheckFiles(
+			ctx, api.CheckRequest{Branch: branch.Name, BaseRevision: baseRevision, Paths: batch},
+		)
+		if err != nil {
+			return nil, false, err
+		}
+		statuses, isStale = append(statuses, reply.Files...), isStale || isBatchStale
+	}
+	return statuses, isStale, nil
+}
+
+// AssessChanges returns the server's assessment of each changed file.
+func (c *Checker) AssessChanges(ctx context.Context) ([]FileReport, error) {
+	files, err := changeset.ScanChanges(ctx, c.repo)
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	branch, err := branches.FindOperationBranch(ctx, c.repo, c.server)
+	if err != nil {
+		return nil, err
+	}
+	return c.AssessOnline(ctx, branch, files)
+}
+
+func (c *Checker) AssessOnline(ctx context.Context, branch api.Branch, files changeset.LocalFiles) ([]FileReport, error) {
+	statuses, isStale, err := CheckFiles(ctx, c.server, c.reporter, branch, connection.GetBaseRevision(c.repo), files.ListPaths())
+	if err := connection.RequireCurrent(isStale, err); err != nil {
+		return nil, err
+	}
+	if branch.Name != c.repo.GetOperationBranch() {
+		branch.Tip = ""
+		for index := range statuses {
+			statuses[index].IsBranchBehind, statuses[index].IsGroupBehind = false, false
+		}
+	}
+	return AssessWith(ctx, c.repo, c.server, files, statuses, func(changed []*AssessedFile) error {
+		return c.placeOnline(ctx, branch, changed, files)
+	})
+}
+
+// AssessStatuses returns one report per status. files are the local changes.
+func (c *Checker) AssessStatuses(
+	ctx context.Context, scope string, files changeset.LocalFiles, statuses []api.FileStatus,
+) ([]FileReport, error) {
+	return AssessWith(ctx, c.repo, c.server, files, statuses, func(changed []*AssessedFile) error {
+		return c.placeOnline(ctx, api.Branch{Scope: scope}, changed, files)
+	})
+}
+
+// AssessWith calls place once, to correct the standings of the changed unmergeable files.
+func AssessWith(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, statuses []api.FileStatus, place func([]*AssessedFile) error,
+) ([]FileReport, error) {
+	assessed := make([]AssessedFile, len(statuses))
+	var changed []*AssessedFile
+	for index, status := range statuses {
+		file := &assessed[index]
+		file.LocalFile = cmp.Or(files[filekey.FromPath(status.Path)], changeset.LocalFile{Path: status.Path, Change: changeset.ChangeNone})
+		file.status = status
+		if file.Change != changeset.ChangeNone {
+			entries, err := repo.LookUpVersions(file.Path, repo.BaseRevision, repo.Head)
+			if err != nil {
+				return nil, err
+			}
+			file.base, file.committed = entries[0], entries[1]
+		}
+		file.assumeEdit()
+		if file.Change != changeset.ChangeNone && !status.IsMergeable {
+			changed = append(changed, file)
+		}
+	}
+	if err := place(changed); err != nil {
+		return nil, err
+	}
+	reports := make([]FileReport, len(assessed))
+	for index, file := range assessed {
+		reports[index] = assessFile(server, file)
+		reports[index].IsDeleted = isDeleted(repo, file)
+		reportWindowsName(file, &reports[index])
+		if err := reportUnresolved(ctx, repo, file, &reports[index]); err != nil {
+			return nil, err
+		}
+	}
+	return reports, nil
+}
+
+func assessFile(server *connection.Connection, file AssessedFile) FileReport {
+	status := file.status
+	report := FileReport{Path: file.Path, Change: file.Change, Lock: status.Lock, HasStaleCommit: file.hasStaleCommit}
+	if status.IsMergeable {
+		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateMergeable, true, true
+		return report
+	}
+	if file.lacksHead {
+		report.MissingLink = status.Head
+	} else if status.IsBaseBehind && status.Head.IsUnlanded {
+		report.TakenLink = status.Head
+	}
+	if file.isEdited && !file.lacksHead && file.refusal == nil {
+		report.retractedLinks = status.RetractedLinks
+	}
+	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.Change != changeset.ChangeUncommitted)
+	lockOption := ""
+	if status.IsBaseBehind || status.IsBranchBehind || status.IsGroupBehind {
+		lockOption = "--sync "
+	}
+	command := "git causal lock " + lockOption
+	switch isOwn := lockset.IsOwnLock(server, status.Lock); {
+	case file.lacksHead && file.isEdited:
+		report.State, report.NeedsRescue, command = StateConflict, true, "git causal rescue "
+	case file.refusal != nil:
+		report.State, report.MissingLink = StateConflict, file.refusal.MissingLink
+		report.Problem, _, _ = strings.Cut(file.refusal.Message, "\n")
+		report.DiscardsEdit = file.refusal.Code == api.CodeDiscardsEdit
+		if report.MissingLink != nil {
+			report.NextCommand = "git causal merge"
+		}
+		return report
+	case lockset.IsHeldElsewhere(server, status.Lock):
+		report.State, command = StateElsewhere, "git causal lock --move "+lockOption
+	case status.Lock != nil && !isOwn:
+		report.State, command = StateHeld, "git causal lock --wait "
+	case file.lacksHead:
+		report.State = StateBehind
+	case isOwn:
+		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateLocked, true, true
+	case file.isNew:
+		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateNew, true, true
+	case file.Change != changeset.ChangeNone && !file.isEdited:
+		report.State = StateCarried
+	default:
+		report.State = StateUnlocked
+	}
+	if !report.IsSafeToEdit {
+		report.NextCommand = command + explain.QuotePaths(file.Path)
+	}
+	return report
+}
+
+// isDeleted reports a file that the base revision has and that its local change removes.
+func isDeleted(repo *gitrepo.Repository, file AssessedFile) bool {
+	if file.Change == changeset.ChangeUncommitted {
+		return !file.base.IsAbsent() && !repo.IsOnDisk(file.Path)
+	}
+	return !file.base.IsAbsent() && file.committed.IsAbsent()
+}
+
+// reportWindowsName marks a new file whose name the server refuses.
+func reportWindowsName(file AssessedFile, report *FileReport) {
+	// An uncommitted change of a committed file may be the delete that renames it.
+	isCreated := file.base.IsAbsent() && (file.Change == changeset.ChangeUncommitted) == file.committed.IsAbsent()
+	if file.Change == changeset.ChangeNone || !isCreated || !report.IsSafeToEdit {
+		return
+	}
+	if name, problem := filekey.FindWindowsProblem(file.Path); problem != "" {
+		report.IsSafeToPush = false
+		report.Problem = fmt.Sprintf("Rename it, because Windows cannot check it out: %q %s.", name, problem)
+	}
+}
+
+// reportUnresolved overrides the report of a file that is unmerged in the index or has new conflict markers.
+func reportUnresolved(ctx context.Context, repo *gitrepo.Repository, file AssessedFile, report *FileReport) error {
+	hasMarkers := file.Change != changeset.ChangeNone && snapshot.HasWorkingMarkers(repo, file.Path)
+	if !file.IsUnmerged {
+		if !hasMarkers {
+			return nil
+		}
+		// A pushed file may have such lines on purpose.
+		if hadMarkers, err := snapshot.HasCommittedMarkers(ctx, repo, file.base); err != nil || hadMarkers {
+			return err
+		}
+	}
+	isText := file.status.IsMergeable
+	if file.isNew && file.status.Lock == nil {
+		isUnmergeable, err := snapshot.FindUnmergeable(ctx, repo, []string{file.Path})
+		if err != nil {
+			return err
+		}
+		isText = !isUnmergeable[file.Path]
+	}
+	report.State, report.IsSafeToEdit, report.IsSafeToPush, report.NeedsRescue = StateConflict, false, false, !isText
+	switch {
+	case !isText:
+		report.Problem = "It has an unresolved conflict."
+		report.NextCommand = "git causal rescue " + explain.QuotePaths(file.Path)
+	case hasMarkers:
+		report.Problem, report.NextCommand = "It has conflict markers. Resolve them in a text editor.", ""
+	default:
+		report.Problem = "Its conflict is not marked as resolved."
+		report.NextCommand = "git add -- " + explain.QuotePathspecs(file.Path)
+	}
+	return nil
+}

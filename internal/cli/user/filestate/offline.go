@@ -1,0 +1,182 @@
+package filestate
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"al.essio.dev/pkg/shellescape"
+	"github.com/dustin/go-humanize"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/positions"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+)
+
+// Freshness says how current an answer is.
+type Freshness struct {
+	// IsOffline reports that no replica with a majority answered, so the answer
+	// comes from the clone's view.
+	IsOffline bool `json:"is_offline"`
+	// UpdatedAt is when the view was last current. It is zero if it never was.
+	UpdatedAt  time.Time `json:"updated_at,omitzero"`
+	AgeSeconds int64     `json:"age_seconds"`
+}
+
+func NewFreshness(updatedAt time.Time, isOffline bool) Freshness {
+	freshness := Freshness{IsOffline: isOffline, UpdatedAt: updatedAt}
+	if !updatedAt.IsZero() {
+		freshness.AgeSeconds = max(0, int64(time.Since(updatedAt).Seconds()))
+	}
+	return freshness
+}
+
+// Describe returns one sentence with the age of the view.
+func (f Freshness) Describe() string {
+	age := humanize.Time(f.UpdatedAt)
+	if f.AgeSeconds == 0 {
+		age = "0 seconds ago"
+	}
+	switch {
+	case !f.IsOffline:
+		return "The lock view was updated " + age + "."
+	case f.UpdatedAt.IsZero():
+		return "You are offline, and this clone has never downloaded the lock view."
+	default:
+		return "You are offline. The lock view was updated " + age + ", and may be out of date."
+	}
+}
+
+// LocalView is the clone's knowledge of one scope: the view, corrected by the ledger.
+type LocalView struct {
+	localstate.View
+	Scope string
+	// Locks are the live locks by file.
+	Locks map[filekey.Key]api.Lock
+}
+
+// ReadLocalView reads the view of scope, or of the current branch if scope is empty.
+func (c *Checker) ReadLocalView(ctx context.Context, scope string) (LocalView, error) {
+	ledger, err := c.store.ReadLedger()
+	if err == nil && scope == "" {
+		scope, err = GuessScope(ctx, c.repo, ledger)
+	}
+	if err != nil {
+		return LocalView{}, err
+	}
+	view, err := c.store.ReadView(scope)
+	result := LocalView{View: view, Scope: scope, Locks: map[filekey.Key]api.Lock{}}
+	// Most commands update only the ledger, and a watcher updates only the view.
+	isViewNewer := !ledger.LastGrantAt.IsZero() && view.UpdatedAt.After(ledger.LastGrantAt)
+	for _, lock := range ledger.Held {
+		if key := filekey.FromPath(lock.Path); lock.Scope == scope && !isLockSuperseded(lock, view.Records[key], isViewNewer) {
+			result.Locks[key] = lock
+		}
+	}
+	for key, record := range view.Records {
+		if _, isOwn := result.Locks[key]; record.State == api.StateHeld && record.Owner != c.server.Credentials.GetAccountName() && !isOwn {
+			result.Locks[key] = ConvertRecord(record)
+		}
+	}
+	return result, err
+}
+
+// isLockSuperseded reports whether record shows that lock has ended. isViewNewer means that record was current after the grant.
+func isLockSuperseded(lock api.Lock, record api.Record, isViewNewer bool) bool {
+	if record.LockID == lock.ID {
+		return record.State == api.StateReleased
+	}
+	return record.LockID != "" && (isViewNewer || record.LockedAt.After(lock.LockedAt))
+}
+
+func ConvertRecord(record api.Record) api.Lock {
+	return api.Lock{
+		ID: record.LockID, Path: record.Path, LockedAt: record.LockedAt,
+		Owner: api.Owner{Name: record.Owner}, Scope: record.Scope, Branch: record.Branch,
+	}
+}
+
+// CheckFilesOffline is the offline form of the server's check. The view knows a file's
+// head only if it changed while the clone followed the feed.
+func CheckFilesOffline(ctx context.Context, repo *gitrepo.Repository, view LocalView, paths []string) ([]api.FileStatus, error) {
+	unmergeable, err := snapshot.FindUnmergeableOnDisk(ctx, repo, paths)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]api.FileStatus, len(paths))
+	for index, path := range paths {
+		baseFile, err := repo.LookUpFile(repo.BaseRevision, path)
+		if err != nil {
+			return nil, err
+		}
+		key := filekey.FromPath(path)
+		record, hasRecord := view.Records[key]
+		status := api.FileStatus{Path: path, IsMergeable: !unmergeable[path] && !hasRecord}
+		if lock, isLocked := lockset.FindCoveringLock(view.Locks, path); isLocked {
+			status.Lock, status.IsMergeable = &lock, false
+		}
+		// The user's own push or a later fetch can be newer than the record.
+		if record.HeadRevision != "" && record.HeadContent != connection.FormatID(baseFile.ID) {
+			isContained, err := positions.ContainsRevision(ctx, repo, repo.BaseRevision, record.HeadRevision)
+			if err != nil {
+				return nil, err
+			}
+			if !isContained {
+				status.Head = &api.Link{Path: record.Path, Revision: record.HeadRevision, Content: record.HeadContent}
+				status.IsBaseBehind = true
+			}
+		}
+		statuses[index] = status
+	}
+	return statuses, nil
+}
+
+// GuessScope returns the scope of the current branch without asking the server: the remembered one of the branch or of
+// its upstream, or else that of the remembered branches that contain the base revision. It asks if those have several.
+func GuessScope(ctx context.Context, repo *gitrepo.Repository, ledger localstate.Ledger) (string, error) {
+	name := repo.GetOperationBranch()
+	if scope := cmp.Or(ledger.Scopes[name], ledger.Scopes[repo.GetUpstream(name)]); scope != "" && name != "" {
+		return scope, nil
+	}
+	var choices []api.Scope
+	for _, branch := range slices.Sorted(maps.Keys(ledger.Scopes)) {
+		scope := ledger.Scopes[branch]
+		if repo.SharedBase.IsZero() || slices.ContainsFunc(choices, func(choice api.Scope) bool { return choice.Name == scope }) {
+			continue
+		}
+		tip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(branch))
+		hasBase := false
+		if err == nil && !tip.IsZero() {
+			hasBase, err = repo.IsAncestor(ctx, repo.SharedBase, tip)
+		}
+		if err != nil {
+			return "", err
+		}
+		if hasBase {
+			choices = append(choices, api.Scope{Name: scope, Trunk: branch})
+		}
+	}
+	switch len(choices) {
+	case 0:
+		return api.DefaultScope, nil
+	case 1:
+		return choices[0].Name, nil
+	}
+	lines := []string{"You are offline, and this clone cannot tell the scope of this working copy."}
+	for _, choice := range choices {
+		command := []string{"git", "branch", "--set-upstream-to=" + repo.Remote + "/" + choice.Trunk}
+		if name == "" {
+			command = []string{"git", "switch", choice.Trunk}
+		}
+		lines = append(lines, "For scope "+choice.Name+":  "+shellescape.QuoteCommand(command))
+	}
+	return "", refusal.Refuse(api.CodeAmbiguousScope, lines...)
+}

@@ -1,0 +1,90 @@
+package guard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/conversion"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+)
+
+// plainExtensionPattern matches a file name extension that needs no escaping in an attributes file.
+var plainExtensionPattern = regexp.MustCompile(`^\.\w+$`)
+
+// RefuseCorruptions refuses a submit of binary files that Git converts as text, among changes and the user's unpushed commits.
+// Staging leaves the working file intact, so it also shows what a commit has lost.
+func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change) error {
+	paths := sliceutil.MapSlice(changes, GetChangedPath)
+	if head := repo.Head; head != repo.SharedBase && !head.IsZero() {
+		differences, err := snapshot.ListOwnDifferences(ctx, repo, head)
+		if err != nil {
+			return err
+		}
+		for _, difference := range differences {
+			paths = append(paths, difference.New.Path)
+		}
+	}
+	paths = sliceutil.ListDistinct(paths)
+	corruptions, err := snapshot.FindCorruptions(ctx, repo, paths)
+	if err != nil {
+		return err
+	}
+	if len(corruptions) > 0 {
+		return explainCorruptions(corruptions, options, repo.GetRelativePath)
+	}
+	isUnstaged := map[string]bool{}
+	for _, change := range changes {
+		isUnstaged[change.Path] = change.IsUnstaged
+	}
+	paths, err = snapshot.ListConvertedFiles(ctx, repo, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return refusal.Refuse(refusal.CodeLocalEdits, "Git converted line ends in the binary content of "+refusal.SummarizePaths(paths)+" when it was staged. "+corruptionConsequence,
+		"Stage its exact bytes, and submit again:  "+formatRestageCommand(paths, nil, options, repo.GetRelativePath))
+}
+
+const corruptionConsequence = "Nothing was committed or pushed."
+
+// formatRestageCommand returns the command that repeats a submit with the exact bytes of paths, and with attributesPaths.
+func formatRestageCommand(paths, attributesPaths []string, options commandline.SubmitOptions, getRelativePath func(string) string) string {
+	if options.Message == "" || len(options.Paths) > 0 {
+		options.Paths = sliceutil.ListDistinct(slices.Concat(options.Paths, sliceutil.MapSlice(slices.Concat(attributesPaths, paths), getRelativePath)))
+	}
+	options.Message = cmp.Or(options.Message, "Stop converting binary files")
+	// Git does not read a staged or committed file again after a change of its attributes. --renormalize takes only tracked files.
+	pathspecs := explain.QuotePathspecs(paths...)
+	return "git add --sparse -- " + pathspecs + " && git add --sparse --renormalize -- " + pathspecs + " && " + options.FormatCommitCommand()
+}
+
+func explainCorruptions(corruptions map[string]conversion.Corruption, options commandline.SubmitOptions, getRelativePath func(string) string) error {
+	paths := slices.Sorted(maps.Keys(corruptions))
+	var causes, advice, attributesPaths []string
+	for _, filePath := range paths {
+		corruption := corruptions[filePath]
+		attributesPath, pattern := refusal.GetOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)
+		if extension := path.Ext(filePath); corruption.Override == conversion.AutomaticText && plainExtensionPattern.MatchString(extension) {
+			pattern = "*" + extension
+		}
+		causes, attributesPaths = append(causes, corruption.Attributes), append(attributesPaths, attributesPath)
+		advice = append(advice, refusal.FormatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
+	}
+	causes, advice, attributesPaths = sliceutil.ListDistinct(causes), sliceutil.ListDistinct(advice), sliceutil.ListDistinct(attributesPaths)
+	return refusal.Refuse(refusal.CodeLocalEdits, slices.Concat(
+		[]string{"Git would corrupt the binary content of " + refusal.SummarizePaths(paths) + ", because of the attribute " +
+			strings.Join(causes, " or ") + ". " + corruptionConsequence},
+		advice,
+		[]string{"Then submit again:  " + formatRestageCommand(paths, attributesPaths, options, getRelativePath)},
+	)...)
+}

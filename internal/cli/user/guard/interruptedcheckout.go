@@ -1,0 +1,193 @@
+package guard
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
+)
+
+// maxCommandPaths is the number of paths up to which a printed command names each.
+const maxCommandPaths = 5
+
+// listUnchosenChanges returns the result of ListUnconfirmedChanges, other than those that isNamed accepts.
+// The user has also chosen a delete that is half of a move of theirs, and the sidecar of a file that they have changed.
+func listUnchosenChanges(
+	ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, isNamed func(path string) bool,
+) ([]snapshot.Change, error) {
+	unconfirmed, err := snapshot.ListUnconfirmedChanges(ctx, repo, changes)
+	unconfirmed = slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool { return isNamed(change.Path) })
+	if err != nil || !slices.ContainsFunc(unconfirmed, func(change snapshot.Change) bool { return change.IsMissing }) {
+		return unconfirmed, err
+	}
+	isUnconfirmed := pathspec.MatchFiles(sliceutil.MapSlice(unconfirmed, GetChangedPath))
+	chosenPaths := slices.DeleteFunc(sliceutil.MapSlice(changes, GetChangedPath), isUnconfirmed)
+	moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+	isMoved := pathspec.MatchFiles(moves.ListConnected(pathspec.MatchFiles(chosenPaths)))
+	isDeleted := pathspec.MatchFiles(slices.DeleteFunc(chosenPaths, repo.IsOnDisk))
+	return slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
+		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
+	}), err
+}
+
+func GetChangedPath(change snapshot.Change) string { return change.Path }
+
+// MatchNamedFiles accepts the files that selectors name one by one, and those of a named directory that is not on disk.
+func MatchNamedFiles(repo *gitrepo.Repository, selectors []pathspec.Selector) func(path string) bool {
+	return pathspec.NewMatcher(slices.DeleteFunc(slices.Clone(selectors), func(selector pathspec.Selector) bool {
+		_, err := repo.GetWorktree().Lstat(selector.Path)
+		return selector.Kind == pathspec.KindGlob || (selector.Kind == pathspec.KindDirectory && worktree.MayExist(err))
+	})).Match
+}
+
+// formatPathspecs returns the arguments that make a Git command take exactly paths, however many they are.
+func formatPathspecs(repo *gitrepo.Repository, paths []string) string {
+	if len(paths) > maxCommandPaths {
+		if file, err := snapshot.StorePathspecs(repo, paths); err == nil {
+			return "--pathspec-file-nul --pathspec-from-file=" + shellescape.Quote(file)
+		}
+	}
+	return "-- " + explain.QuotePathspecs(paths...)
+}
+
+// removeNestedPaths omits the paths below another one of paths, as when a file replaces a directory.
+// The outer pathspec covers them, and "git restore" fails for a pathspec that matches nothing afterwards.
+func removeNestedPaths(paths []string) []string {
+	isListed := make(map[string]bool, len(paths))
+	for _, listed := range paths {
+		isListed[listed] = true
+	}
+	return slices.DeleteFunc(slices.Clone(paths), func(listed string) bool {
+		for parent := path.Dir(listed); parent != "."; parent = path.Dir(parent) {
+			if isListed[parent] {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
+// confirms them if staging cannot. If it is "", a submit of only changes does.
+func describeUnchosenChanges(repo *gitrepo.Repository, changes []snapshot.Change, submitCommand string) ([]string, error) {
+	obstacles, err := snapshot.ListRestoreObstacles(repo, changes)
+	if err != nil {
+		return nil, err
+	}
+	// Only a missing file is restored. The stash saves each other one before it puts back the version of HEAD.
+	paths := sliceutil.MapSlice(changes, GetChangedPath)
+	var undoCommands []string
+	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !repo.IsOnDisk(path) }); len(present) > 0 {
+		undoCommands = append(undoCommands, "git stash push --include-untracked "+formatPathspecs(repo, removeNestedPaths(present)))
+	}
+	if missing := slices.DeleteFunc(slices.Clone(paths), repo.IsOnDisk); len(missing) > 0 {
+		undoCommands = append(undoCommands, "git restore --staged --worktree "+formatPathspecs(repo, removeNestedPaths(missing)))
+	}
+	undoCommand := strings.Join(undoCommands, " && ")
+	undoAdvice := "Get this branch's files back:  " + undoCommand
+	if len(obstacles) > 0 {
+		undoAdvice = "This branch's files would replace " + refusal.DescribePaths(obstacles) +
+			". To get them back, first move that out of the working copy, and run this command again."
+	}
+	confirmCommand := "git add --sparse " + formatPathspecs(repo, paths)
+	// Staging confirms nothing that the interrupted command may have staged itself.
+	if checkout.HasUnfinishedWrite(repo) {
+		confirmCommand = cmp.Or(submitCommand,
+			`git causal submit -m "Describe the change" `+explain.QuotePaths(sliceutil.MapSlice(paths, repo.GetRelativePath)...))
+	}
+	return []string{
+		"An interrupted switch, pull or update can leave changes such as those to " + refusal.DescribePaths(paths) +
+			". If that happened, read git status too, since Git does not record which other files it replaced.",
+		undoAdvice,
+		"Or, if you made these changes on purpose, confirm them:  " + confirmCommand,
+	}, nil
+}
+
+// formatConfirmedSubmit returns the submit of options that also names paths, and selects nothing more or less.
+func formatConfirmedSubmit(repo *gitrepo.Repository, options commandline.SubmitOptions, paths []string) string {
+	selection, suffix := options.Paths, ""
+	if len(selection) == 0 {
+		selection = []string{repo.GetRelativePath(".")}
+		if options.Land { // With that path, --land would also publish the carries of files that are not held.
+			suffix = " && " + options.FormatCommand()
+			options.Land, options.KeepLocks = false, true
+		}
+	}
+	options.Paths = slices.Concat(selection, sliceutil.MapSlice(paths, repo.GetRelativePath))
+	return options.FormatCommitCommand() + suffix
+}
+
+// RefuseUnchosenChanges refuses to commit what an unfinished checkout may have left, unless selectors name it.
+func RefuseUnchosenChanges(
+	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change, selectors []pathspec.Selector,
+) error {
+	unchosen, err := listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, selectors))
+	isSelected := selection.NewFilter(selectors).Match
+	selectedPaths := slices.DeleteFunc(sliceutil.MapSlice(unchosen, GetChangedPath), func(path string) bool { return !isSelected(path) })
+	if err != nil || len(selectedPaths) == 0 {
+		return err
+	}
+	lines, err := describeUnchosenChanges(repo, unchosen, formatConfirmedSubmit(repo, options, selectedPaths))
+	if err != nil {
+		return err
+	}
+	lines[0] += " Nothing was committed."
+	return refusal.Refuse(refusal.CodeLocalEdits, lines...)
+}
+
+// RefuseUnchosenPaths precedes advice to commit paths, which would also commit what an unfinished checkout has left there.
+func RefuseUnchosenPaths(ctx context.Context, repo *gitrepo.Repository, paths []string, alternatives ...string) error {
+	unchosen, err := scanUnchosenChanges(ctx, repo)
+	if err != nil || !slices.ContainsFunc(sliceutil.MapSlice(unchosen, GetChangedPath), pathspec.MatchFiles(paths)) {
+		return err
+	}
+	lines, err := describeUnchosenChanges(repo, unchosen, "")
+	return cmp.Or[error](err, refusal.Refuse(refusal.CodeLocalEdits, append(lines, alternatives...)...))
+}
+
+func scanUnchosenChanges(ctx context.Context, repo *gitrepo.Repository) ([]snapshot.Change, error) {
+	changes, err := snapshot.ListChanges(ctx, repo)
+	if err != nil {
+		return nil, err
+	}
+	return listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, nil))
+}
+
+// MarkUnchosenChanges corrects the reports of the files that an unfinished checkout may have changed.
+func MarkUnchosenChanges(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, reports []filestate.FileReport) error {
+	if !slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.Change == changeset.ChangeUncommitted }) {
+		return nil
+	}
+	unchosen, err := scanUnchosenChanges(ctx, repo)
+	if err != nil || len(unchosen) == 0 {
+		return err
+	}
+	isUnchosen := pathspec.MatchFiles(sliceutil.MapSlice(unchosen, GetChangedPath))
+	for index := range reports {
+		if report := &reports[index]; isUnchosen(report.Path) && report.State != filestate.StateBehind {
+			report.IsSafeToEdit, report.IsSafeToPush = false, false
+		}
+	}
+	lines, err := describeUnchosenChanges(repo, unchosen, "")
+	notice.NotifyInfo(reporter, lines...)
+	return err
+}

@@ -1,0 +1,143 @@
+package guard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	unseenCause = "you saved over a placeholder, outside the directories that you checked out, or before a merge that conflicted there"
+	// overwriteUnseenKey is the setting that does for "git push" what --overwrite-unseen does for a submit.
+	overwriteUnseenKey = "causal.overwriteunseen"
+)
+
+// ReplaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held even if it fails.
+func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock) error {
+	paths := make([]string, len(locks))
+	for index, lock := range locks {
+		paths[index] = lock.Path
+	}
+	files, err := g.repo.LookUpFiles(g.repo.Head, paths)
+	if err != nil {
+		return err
+	}
+	result, err := g.tracker.GetCache().ReplacePlaceholders(ctx, files)
+	if unfiltered, isUnfiltered := errors.AsType[*checkout.UnfilteredError](err); isUnfiltered {
+		return refusal.RefuseUnfilteredFiles(unfiltered, " Your locks are held; do not edit it yet.")
+	}
+	if err == nil && result.PlaceholderCount > 0 {
+		err = errors.New("the server lacks its LFS object")
+	}
+	if err != nil {
+		return fmt.Errorf("a file is locked, but is still a placeholder: %w\nBefore you edit it, run:  git causal download", err)
+	}
+	return nil
+}
+
+// RefuseUnseenEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.
+func RefuseUnseenEdits(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changedPaths []string, tip oid.ID) error {
+	if options.OverwriteUnseen {
+		return nil
+	}
+	paths, err := snapshot.ListUnseenEdits(ctx, repo, changedPaths, tip)
+	if len(paths) == 0 {
+		return err
+	}
+	options.OverwriteUnseen = true
+	return refuseUnseenPaths(repo, paths, "", options.FormatCommitCommand())
+}
+
+// RefuseUnseenPush is RefuseUnseenEdits for a "git push" of refspec.
+func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, refspec string) error {
+	source, refName, _ := strings.Cut(refspec, ":")
+	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
+	mayHaveUnseen := config.Get("core.sparsecheckout") == "true" || snapshot.HasUnseenVersions(os.Getenv("GIT_DIR"))
+	if source == "" || !isBranch || !mayHaveUnseen || os.Getenv(worktree.SkipVariable) != "" || config.Get(overwriteUnseenKey) == "true" {
+		return nil
+	}
+	repo, err := gitrepo.Open(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer repo.Close()
+	commit, err := repo.ResolveCommit(ctx, source)
+	if err != nil || repo.Remote != remoteName {
+		return err
+	}
+	paths, err := snapshot.ListUnseenEdits(ctx, repo, nil, commit)
+	if len(paths) == 0 {
+		return err
+	}
+	rescuePrefix := ""
+	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != repo.Branch {
+		rescuePrefix = "git switch " + explain.QuotePaths(branch) + " && "
+	}
+	return refuseUnseenPaths(repo, paths, rescuePrefix,
+		shellescape.QuoteCommand([]string{"git", "-c", overwriteUnseenKey + "=true", "push", remoteName, refspec}))
+}
+
+func refuseUnseenPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand string) error {
+	return refusal.Refuse(refusal.CodeLocalEdits,
+		"Your edit lacks the content of "+refusal.DescribePaths(paths)+": "+unseenCause+". Nothing was pushed.",
+		"Save your version, and return to the branch's:  "+rescuePrefix+
+			"git causal rescue "+explain.QuotePaths(sliceutil.MapSlice(paths, repo.GetRelativePath)...),
+		"Or, to replace that content on purpose:  "+overwriteCommand)
+}
+
+// MarkPlaceholders corrects the reports of placeholders, and of the edits of a version that was never on disk.
+func MarkPlaceholders(ctx context.Context, repo *gitrepo.Repository, reports []filestate.FileReport) error {
+	var paths, editedPaths, placeholderPaths []string
+	for _, report := range reports {
+		paths = append(paths, report.Path)
+		if report.Change == changeset.ChangeUncommitted {
+			editedPaths = append(editedPaths, report.Path)
+		}
+	}
+	files, err := repo.LookUpFiles(repo.Head, paths)
+	if err != nil {
+		return err
+	}
+	placeholders, err := snapshot.SelectPlaceholders(ctx, repo, files)
+	if err != nil {
+		return err
+	}
+	for _, file := range placeholders {
+		placeholderPaths = append(placeholderPaths, file.Path)
+	}
+	overwrittenPaths, err := snapshot.ListUnseenEdits(ctx, repo, editedPaths, repo.Head)
+	isPlaceholder, isOverwritten := pathspec.MatchFiles(placeholderPaths), pathspec.MatchFiles(overwrittenPaths)
+	for index := range reports {
+		switch report := &reports[index]; {
+		case isPlaceholder(report.Path):
+			report.IsSafeToEdit = false
+			report.Problem = cmp.Or(report.Problem, "The file is a placeholder: its content was not downloaded.")
+			report.NextCommand = cmp.Or(report.NextCommand, "git causal download")
+		case isOverwritten(report.Path):
+			report.IsSafeToEdit, report.IsSafeToPush = false, false
+			report.Problem = "Your edit lacks the file's content: " + unseenCause + "."
+			report.NextCommand = "git causal rescue " + explain.QuotePaths(repo.GetRelativePath(report.Path))
+		}
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+// Package localcarry reads the carries in the unpushed commits of a branch.
+package localcarry
+
+import (
+	"context"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/positions"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// LocalCarries are the carries of a local branch that no shared branch has, and what the user does with their files.
+type LocalCarries struct {
+	*carry.History
+	Branch api.Branch
+	// Changes is empty for a branch that is not checked out.
+	Changes changeset.LocalFiles
+	// IsHeld has the files that this working copy has locked in the branch's scope.
+	IsHeld map[filekey.Key]bool
+}
+
+// ReadLocalCarries returns those of the current branch, with all of its local changes.
+func ReadLocalCarries(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch api.Branch) (LocalCarries, error) {
+	local, err := ReadCarries(ctx, repo, server, store, branch, repo.Head)
+	if err != nil {
+		return local, err
+	}
+	local.Changes, err = changeset.ScanChanges(ctx, repo)
+	return local, err
+}
+
+// ReadCarries returns the carries in the history of tip, without changes.
+func ReadCarries(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch api.Branch, tip oid.ID) (LocalCarries, error) {
+	local := LocalCarries{Branch: branch, IsHeld: map[filekey.Key]bool{}}
+	var err error
+	local.History, err = carry.NewStore(repo).ReadHistory(ctx, tip, repo.SharedBase)
+	if err != nil || len(local.Files) == 0 {
+		return local, err
+	}
+	if history, err := local.OmitAccepted(ctx, func(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
+		return positions.ListRewritable(ctx, repo, server, tip)
+	}); err == nil {
+		local.History = history
+	} else if !connection.IsOffline(err) {
+		return local, err
+	}
+	ledger, err := store.ReadLedger()
+	for _, lock := range ledger.Held {
+		// A cut-off replica cannot tell the scope of an unpushed branch.
+		if (lock.Scope == branch.Scope || branch.Scope == "") && lockset.IsOwnLock(server, &lock) {
+			for _, path := range lockset.ListLockedPaths(lock) {
+				local.IsHeld[filekey.FromPath(path)] = true
+			}
+		}
+	}
+	return local, err
+}
+
+func (l LocalCarries) HasEdit(key filekey.Key) bool {
+	return l.IsEdited[key] || l.Changes[key].Change == changeset.ChangeUncommitted
+}
+
+func (l LocalCarries) IsInUse(key filekey.Key) bool { return l.IsHeld[key] || l.HasEdit(key) }
+
+// IsOnlyCarried reports a file whose only local change is its carry.
+func (l LocalCarries) IsOnlyCarried(key filekey.Key) bool {
+	_, isCarried := l.Files[key]
+	return isCarried && !l.HasEdit(key)
+}
+
+// RemoveCarriedFiles deletes from edits the files of a local branch whose only change is a carry.
+func RemoveCarriedFiles(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch string, edits *UnpushedEdits) error {
+	if len(edits.IsCommitted) == 0 {
+		return nil
+	}
+	tip, err := repo.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+	if err != nil {
+		return err
+	}
+	local, err := ReadCarries(ctx, repo, server, store, api.Branch{}, tip)
+	if err != nil {
+		return err
+	}
+	for key := range local.Files {
+		if !local.IsEdited[key] {
+			delete(edits.IsCommitted, key)
+		}
+		if !local.IsEdited[key] && edits.Changes[key].Change == changeset.ChangeUnpushed {
+			delete(edits.Changes, key)
+		}
+	}
+	return nil
+}
+
+// UnpushedEdits are the edits of one local branch that the server does not have.
+type UnpushedEdits struct {
+	Changes     changeset.LocalFiles
+	IsCommitted map[filekey.Key]bool
+	// SubmitCommand submits that branch from the current directory.
+	SubmitCommand string
+	// PathPrefix leads from the directory of submitCommand to the root.
+	PathPrefix string
+}
+
+// GetCure returns the command that pushes the edit of path, or "" if it has none.
+func (e UnpushedEdits) GetCure(path string) string {
+	switch change := e.Changes.GetChange(path); {
+	case change == changeset.ChangeUncommitted:
+		return e.SubmitCommand + ` -m "Describe the change" ` + explain.QuotePaths(e.PathPrefix+path)
+	case change == changeset.ChangeUnpushed || e.IsCommitted[filekey.FromPath(path)]:
+		return e.SubmitCommand
+	}
+	return ""
+}

@@ -1,0 +1,213 @@
+package locking
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListNewFiles returns the files of the plan that the working copy has not carried yet.
+func (p carryPlan) listNewFiles(carried map[filekey.Key]carry.File) []api.CarriedFile {
+	return slices.DeleteFunc(slices.Clone(p.Files), func(file api.CarriedFile) bool {
+		return carried[filekey.FromPath(file.Link.Path)].Revision == file.Link.Revision
+	})
+}
+
+// groupPlannedFiles returns all of files, and the requested ones that a retract can void.
+func groupPlannedFiles(files []api.CarriedFile) (all, retractable linksource.SourcePaths) {
+	all, retractable = linksource.SourcePaths{}, linksource.SourcePaths{}
+	for _, file := range files {
+		all.Add(file.Link.Author, file.Link.Branch, file.Link.Path)
+		if file.IsUnlanded && file.Reason == api.CarryRequested {
+			retractable.Add(file.Link.Author, file.Link.Branch, file.Link.Path)
+		}
+	}
+	return all, retractable
+}
+
+// describeTaken says whose work a sync has brought and, with offersRetract, how to do without it.
+func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetract bool) []string {
+	if len(p.Files) == 0 {
+		return nil
+	}
+	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
+	lines := all.Describe("Taken from other branches. It is published only when you submit your edit of it:")
+	if len(retractable) == 0 || !offersRetract {
+		return lines
+	}
+	lines = append(lines,
+		"To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
+	return append(lines, retractable.ListRetractCommands()...)
+}
+
+// describeMergeableReferences names the scripts and other text that the carried files refer to and the branch lacks.
+func (p carryPlan) describeMergeableReferences() []string {
+	if len(p.MergeableReferences) == 0 {
+		return nil
+	}
+	first := p.MergeableReferences[0]
+	paths := sliceutil.MapSlice(p.MergeableReferences, func(reference api.CarryReference) string { return reference.Path })
+	slices.Sort(paths)
+	source := first.Revision
+	for _, file := range p.Files {
+		if file.Link.Revision == first.Revision && !file.IsBranchDeleted {
+			source = file.Link.Branch
+		}
+	}
+	return []string{
+		explain.FormatName(first.RequestedPath) + " refers to " + refusal.DescribePaths(paths) +
+			", which your branch lacks or has in another version. Mergeable files are not taken.",
+		"If you need them, merge all of that work into your branch:  git causal merge " + explain.QuotePaths(source),
+	}
+}
+
+// refuseUnconfirmed returns nil unless the sync needs the user's choice: it takes a delete
+// or a move, work whose branch is gone, or many files. isInHead selects the links that HEAD contains already.
+func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File, isInHead func(*api.Link) bool) *api.Refusal {
+	files := p.listNewFiles(carried)
+	asked := files
+	if job.options.IsForRestore {
+		asked = slices.DeleteFunc(slices.Clone(files), func(file api.CarriedFile) bool {
+			return file.Reason == api.CarryRequested || file.Reason == api.CarryRetracted
+		})
+	}
+	cause, link := findConfirmationCause(asked)
+	// A pull that removes a file which the user has named would leave a lock on nothing.
+	for _, file := range job.behind {
+		_, isCarried := carried[filekey.FromPath(file.Path)]
+		head := file.MissingLink
+		isGone := head != nil && (head.Content == "" || head.MovedToCount > 0)
+		if link == nil && isGone && !isCarried && job.hasOnlyFiles && !job.options.IsForRestore && !isInHead(head) {
+			cause, link = describeDelete(file.Path, head), head
+		}
+	}
+	if link == nil {
+		return nil
+	}
+	confirmed := job.options
+	confirmed.Take = true
+	cause = describeReference(files, link) + cause
+	return refuseBehind(job.behind, files, cause+" Nothing was taken or locked.", link, confirmed)
+}
+
+// describeReference returns a sentence that names the reference for which files has link, or "" if there is none.
+func describeReference(files []api.CarriedFile, link *api.Link) string {
+	index := slices.IndexFunc(files, func(file api.CarriedFile) bool { return file.Link.Path == link.Path })
+	if index < 0 {
+		return ""
+	}
+	sentence := ""
+	for _, file := range files {
+		if file.Group != files[index].Group {
+			continue
+		}
+		if file.Reason == api.CarryRequested {
+			return ""
+		}
+		if file.Reason == api.CarryReferenced && sentence == "" {
+			sentence = explain.FormatName(file.RequestedPath) + " needs " + explain.FormatName(file.Link.Path) + ". "
+		}
+	}
+	return sentence
+}
+
+// findConfirmationCause returns a nil link if files can be taken without asking.
+func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Link) {
+	for _, file := range files {
+		if file.IsBranchDeleted {
+			return fmt.Sprintf("%s has an edit that never landed, and its branch %s is gone.",
+				explain.FormatName(file.Link.Path), file.Link.Branch), &file.Link
+		}
+	}
+	for _, file := range files {
+		// The base link of a file that the trunk lacks is no delete. A sidecar goes with its asset, which is asked about.
+		_, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(file.Link.Path))
+		if file.Link.Index > 0 && !isSidecar && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
+			return describeDelete(file.Link.Path, &file.Link), &file.Link
+		}
+	}
+	if len(files)-1 > linksource.MaxUnconfirmedFiles {
+		return fmt.Sprintf("Taking the latest edits would change %d files.", len(files)), &files[0].Link
+	}
+	return "", nil
+}
+
+// refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and links, which lack them.
+// isMerged reports that parent or HEAD descends from the first of links, so that a merge would change nothing.
+func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
+	confirmed := job.options
+	confirmed.Take = true
+	paths := sliceutil.MapSlice(links, func(link api.Link) string { return link.Path })
+	keepAdvice := "Merge that branch, and choose the version:  git causal merge " + explain.QuotePaths(links[0].Branch)
+	if isMerged {
+		keepAdvice = "Lock it, and keep your branch's version as a new edit:  " + confirmed.FormatCommand() + " && " +
+			explain.FormatRestoreCommand(parent.String(), paths...)
+	}
+	result := *job.behind[0]
+	result.Files, result.Message = job.behind, strings.Join([]string{
+		"Your branch edited " + refusal.DescribePaths(paths) +
+			" while it needed no lock, and the latest version lacks that edit.",
+		explain.DescribeLink(&links[0]),
+		"Nothing was taken or locked.",
+		keepAdvice,
+		"Or discard your branch's edit, if it is obsolete:  " + confirmed.FormatCommand(),
+	}, "\n")
+	return &result
+}
+
+func describeDelete(filePath string, link *api.Link) string {
+	return fmt.Sprintf("%s %s on branch %s.", explain.FormatName(filePath), explain.DescribeDelete(link), link.Branch)
+}
+
+// refuseBehind returns one short refusal for any number of files. files are those that command would take.
+func refuseBehind(
+	behind []*api.Refusal, files []api.CarriedFile, firstLine string, link *api.Link, command commandline.LockOptions,
+) *api.Refusal {
+	lines := append([]string{firstLine, explain.DescribeLink(link)}, explain.DescribeAddedFiles(link)...)
+	all, retractable := groupPlannedFiles(files)
+	if len(files) > 1 {
+		lines = append(lines, all.Describe("Your branch lacks:")...)
+	}
+	lines = append(lines, "Take it, which publishes nothing until you submit:  "+command.FormatCommand())
+	if len(link.Added) > 0 {
+		command.Paths = slices.Concat(command.Paths, link.Added)
+		lines = append(lines, "Or take it with the added files, if one replaces it:  "+command.FormatCommand())
+	}
+	if len(retractable) > 0 {
+		lines = append(lines, "Or keep your branch's version, and have the other retracted. It stays recoverable.")
+	}
+	refusal := *behind[0]
+	refusal.Message, refusal.Files = strings.Join(append(lines, retractable.ListRetractCommands()...), "\n"), behind
+	return &refusal
+}
+
+// explainConflict returns any error unchanged, except a conflict with files of the plan. Those are
+// on other branches, so merging the user's own branch would not resolve it.
+func (p carryPlan) explainConflict(err error) error {
+	conflict, isConflict := errors.AsType[*rewrite.ConflictError](err)
+	if !isConflict {
+		return err
+	}
+	isCarried := p.findKeys()
+	paths := slices.DeleteFunc(slices.Clone(conflict.Paths), func(path string) bool {
+		return !isCarried[filekey.FromPath(path)]
+	})
+	if len(paths) == 0 {
+		return err
+	}
+	return refusal.Refuse(refusal.CodeLocalEdits,
+		"Your unpushed change to "+refusal.SummarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
+		"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
+}

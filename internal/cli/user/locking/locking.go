@@ -1,0 +1,395 @@
+// Package locking takes locks: at once, after a carry of the files' heads, or after a wait in their queues.
+package locking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/positions"
+	"causal.example/causal/internal/cli/user/privatebranch"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/restoreplan"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+)
+
+// Locker takes the locks of one request, all of them or none.
+type Locker struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
+
+	tracker    *branches.Tracker
+	checker    *filestate.Checker
+	guard      *guard.Guard
+	reconciler *lockledger.Reconciler
+	manager    *privatebranch.Manager
+	sources    *restoreplan.Sources
+}
+
+// NewLocker does no I/O.
+func NewLocker(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *Locker {
+	return &Locker{
+		repo: repo, server: server, store: store, reporter: reporter,
+		tracker:    branches.NewTracker(repo, server, reporter),
+		checker:    filestate.NewChecker(repo, server, store, reporter),
+		guard:      guard.NewGuard(repo, server, store, reporter),
+		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
+		manager:    privatebranch.NewManager(repo, server, store, reporter),
+		sources:    restoreplan.NewSources(repo, server, reporter),
+	}
+}
+
+// LockResult is the result of Lock.
+type LockResult struct {
+	Locks []api.Lock `json:"locks"`
+	// Synced lists the files whose heads were brought in, and that no unpushed commit replaces.
+	Synced []string `json:"synced"`
+	// SkippedCount is the number of mergeable files in directories and globs.
+	SkippedCount int `json:"skipped_count"`
+}
+
+// Lock locks all the files that options select, or none.
+func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (LockResult, error) {
+	result := LockResult{Synced: []string{}}
+	options.Wait = options.Wait || options.Timeout > 0
+	options.Take = options.Take || options.KeepBoth
+	options.Sync = options.Sync || options.Wait || options.Take || options.Related != ""
+	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
+	if options.Sync || l.repo.Branch == "" {
+		if err := branches.RequireBranch(ctx, l.repo, options.FormatCommand()); err != nil {
+			return result, err
+		}
+	}
+	request, err := BuildLockRequest(l.repo, options.Paths)
+	if err != nil {
+		return result, err
+	}
+	hasOnlyFiles := !request.SkipMergeable
+	if len(options.Paths) > 1 && !options.IsForRestore {
+		skipNewTextFiles(l.repo, &request)
+	}
+	request.Move = options.Move
+	ledger, err := l.store.ReadLedger()
+	if err != nil {
+		return result, err
+	}
+	defer l.server.Early.Discard()
+	result.Locks, err = l.lockAndReconcile(ctx, request, ledger)
+	job := &lockJob{options: options, request: request, result: &result, hasOnlyFiles: hasOnlyFiles}
+	if options.Sync {
+		err = l.syncAndLock(ctx, job, err)
+	} else if advanceBase(ctx, l.repo, l.server, err) {
+		result.Locks, err = l.RequestLocks(ctx, request)
+	}
+	if options.Wait {
+		err = l.waitAndLock(ctx, job, err)
+	}
+	if err != nil {
+		return result, l.finishRefusedLock(ctx, job, err)
+	}
+	result.SkippedCount = len(slices.DeleteFunc(slices.Clone(job.request.Paths), lockset.MatchLockedPaths(result.Locks)))
+	grantedTip, replacedPaths := l.repo.Head, result.Synced
+	if err := l.manager.DropRetractedCarries(ctx, result.Locks); err != nil {
+		return result, err
+	}
+	if l.repo.Head != grantedTip && len(result.Locks) > 0 {
+		job.previousTip, job.carriedScope = cmp.Or(job.previousTip, grantedTip), result.Locks[0].Scope
+		replacedPaths = job.request.Paths
+	}
+	if err := l.checker.ReportEditsOnOtherBranches(ctx, result.Locks, ledger.Held); err != nil {
+		return result, err
+	}
+	if options.IsForRestore {
+		return result, nil
+	}
+	if err := l.reportNewPaths(ctx, job, replacedPaths); err != nil {
+		return result, err
+	}
+	if err := l.reportKeptVersions(ctx, job); err != nil {
+		return result, err
+	}
+	return result, l.prepareEditing(ctx, result)
+}
+
+// advanceBase fetches the branch if HEAD has every revision that refusal reports as missing, because the branch may
+// have gained them since the last fetch. It reports whether the base revision has changed. After an error it has not.
+func advanceBase(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, result error) bool {
+	if repo.Head == repo.BaseRevision || !refusal.IsRefusedOnlyAs(result, api.CodeBehind) {
+		return false
+	}
+	revisions := sliceutil.MapSlice(refusal.ListRefusedFiles(result), func(file *api.Refusal) string { return file.MissingRevision })
+	slices.Sort(revisions)
+	for _, revision := range slices.Compact(revisions) {
+		if isInHead, _ := positions.ContainsRevision(ctx, repo, repo.Head, revision); !isInHead {
+			return false
+		}
+	}
+	branch, _, err := branches.FindBranch(ctx, repo, server)
+	if err != nil || branch.Name != repo.Branch {
+		return false
+	}
+	if _, err := branches.FetchTip(ctx, repo, server, branch.Name, branch.Tip); err != nil {
+		return false
+	}
+	base, err := history.FindBaseRevision(ctx, repo)
+	if err != nil || base == repo.BaseRevision {
+		return false
+	}
+	repo.BaseRevision = base
+	return true
+}
+
+// BuildLockRequest expands directories and globs to the files of the base
+// revision. A file that was never pushed needs no lock, and locking a new text
+// file would make it unmergeable for good.
+func BuildLockRequest(repo *gitrepo.Repository, arguments []string) (api.LockRequest, error) {
+	return expandLockRequest(repo, arguments, api.LockRequest{Branch: repo.Branch})
+}
+
+// expandLockRequest adds the files of arguments to request. If that has none yet, each argument must match a file.
+func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api.LockRequest) (api.LockRequest, error) {
+	isFirstExpansion := len(request.Paths) == 0
+	selectors, err := selection.ParseLockSelectors(repo, arguments)
+	if err != nil {
+		return request, err
+	}
+	isListed := map[filekey.Key]bool{}
+	for _, listedPath := range request.Paths {
+		isListed[filekey.FromPath(listedPath)] = true
+	}
+	for index, selector := range selectors {
+		matchCount := 0
+		addFile := func(file gitrepo.File) error {
+			matchCount++
+			if key := filekey.FromPath(file.Path); !isListed[key] {
+				isListed[key], request.Paths = true, append(request.Paths, file.Path)
+			}
+			if len(request.Paths) > api.MaxBatchSize {
+				return api.Refusef(api.CodeTooLarge, "That is more than %d files, the limit for one lock request. Name smaller directories.", api.MaxBatchSize)
+			}
+			return nil
+		}
+		if selector.IsSingleFile() {
+			err = cmp.Or(addFile(gitrepo.File{Path: selector.Path}), reserveIfAbsent(repo, &request, selector.Path))
+		} else {
+			request.SkipMergeable = true
+			err = expandPushedFiles(repo, selector, addFile)
+		}
+		if err != nil {
+			return request, err
+		}
+		if matchCount == 0 && isFirstExpansion {
+			return request, refusal.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
+		}
+	}
+	return request, nil
+}
+
+// expandPushedFiles calls visit for the base revision's files that selector matches, including one that a directory has replaced.
+func expandPushedFiles(repo *gitrepo.Repository, selector pathspec.Selector, visit func(gitrepo.File) error) error {
+	replaced, err := repo.LookUpFile(repo.BaseRevision, selector.Path)
+	if err == nil && replaced.Mode.IsBlob() {
+		err = visit(replaced)
+	}
+	if err != nil {
+		return err
+	}
+	return pathspec.ExpandSelector(repo, repo.BaseRevision, selector, visit)
+}
+
+// reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.
+func reserveIfAbsent(repo *gitrepo.Repository, request *api.LockRequest, namedPath string) error {
+	pushed, err := repo.LookUpFile(repo.BaseRevision, namedPath)
+	if pushed.IsAbsent() {
+		request.ReservedPaths = append(request.ReservedPaths, namedPath)
+	}
+	return err
+}
+
+// skipNewTextFiles leaves it to the server's attributes whether the unpushed text files of request are
+// locked. A shell's glob names them too, and a lock would make them unmergeable for good.
+func skipNewTextFiles(repo *gitrepo.Repository, request *api.LockRequest) {
+	isText := func(path string) bool { return repo.IsOnDisk(path) && !snapshot.IsBinaryOnDisk(repo, path) }
+	reservedCount := len(request.ReservedPaths)
+	request.ReservedPaths = slices.DeleteFunc(request.ReservedPaths, isText)
+	request.SkipMergeable = request.SkipMergeable || len(request.ReservedPaths) < reservedCount
+}
+
+// lockAndReconcile makes the first lock request. The ledger and the view are
+// updated beside it, so that they add no round trip.
+func (l *Locker) lockAndReconcile(
+	ctx context.Context, request api.LockRequest, ledger localstate.Ledger,
+) ([]api.Lock, error) {
+	// The server cannot tell two branches of one name apart if they have the same base revision.
+	isTracking := !l.repo.TrackingTip.IsZero() && l.repo.GetUpstream(request.Branch) == request.Branch
+	if !isTracking && !l.repo.BaseRevision.IsZero() {
+		if _, err := l.tracker.RegisterBranch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// A queued release must not arrive after the new grant, which may have the same id.
+	// Nor may a list from before a move restore the lock that the move replaced.
+	if ledger.WasOffline || len(ledger.Releasing) > 0 || request.Move {
+		if err := l.reconciler.KeepRequestedLocks(ctx, ledger, request.Paths); err != nil {
+			return nil, err
+		}
+		if _, err := l.reconciler.Connect(ctx); err != nil {
+			return nil, err
+		}
+		return l.RequestLocks(ctx, request)
+	}
+	var own lockledger.Contact
+	var background errgroup.Group
+	background.Go(func() (err error) { own, err = l.reconciler.Reconcile(ctx); return err })
+	l.server.Early.StartCatchUp(ctx, request)
+	waitForView := l.startViewRefresh(ctx, ledger.Scopes[l.repo.Branch])
+	locks, err := l.RequestLocks(ctx, request)
+	waitForView()
+	// The lock's own outcome is the answer. A failed reconciliation is repeated by the next command.
+	if background.Wait() == nil && own.IsReconnected {
+		_ = l.reconciler.ReportConflicts(ctx)
+	}
+	return locks, err
+}
+
+// startViewRefresh refreshes the view in a goroutine. The first refresh of a
+// branch, whose scope is unknown, takes two requests and has no timeout.
+func (l *Locker) startViewRefresh(ctx context.Context, scope string) (wait func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// A view that fails to refresh keeps its age, which offline commands show.
+		if scope == "" {
+			_, _ = l.reconciler.RefreshBranchView(ctx, l.reconciler.RefreshViewQuickly)
+		} else {
+			_ = l.reconciler.RefreshViewQuickly(ctx, scope)
+		}
+	}()
+	return func() {
+		defer cancel()
+		if scope != "" {
+			defer time.AfterFunc(connection.ViewRefreshGrace, cancel).Stop()
+		}
+		<-done
+	}
+}
+
+// RequestLocks sends one lock request, and registers the branch if it must.
+func (l *Locker) RequestLocks(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	defer l.reporter.StartSpinner("Locking", len(request.Paths))()
+	request.BaseRevision = cmp.Or(request.BaseRevision, connection.GetBaseRevision(l.repo))
+	locks, err := lockledger.SendLockRequest(ctx, l.server, l.store, request)
+	// A restore from a backup can drop the carry that the clone takes for its base revision.
+	isOnCarry := l.repo.BaseRevision != l.repo.SharedBase && request.BaseRevision == connection.GetBaseRevision(l.repo)
+	if api.GetCode(err) == api.CodeInvalid && isOnCarry {
+		l.repo.BaseRevision = l.repo.SharedBase
+		request.BaseRevision = connection.GetBaseRevision(l.repo)
+		locks, err = lockledger.SendLockRequest(ctx, l.server, l.store, request)
+	}
+	if api.GetCode(err) == api.CodeUnknownBranch && !l.repo.BaseRevision.IsZero() {
+		if _, err = l.tracker.RegisterBranch(ctx); err == nil {
+			l.server.Early.Discard()
+			locks, err = lockledger.SendLockRequest(ctx, l.server, l.store, request)
+		}
+	}
+	if err != nil || len(locks) == 0 {
+		return locks, err
+	}
+	return locks, l.store.UpdateLedger(func(ledger *localstate.Ledger) {
+		for _, lock := range locks {
+			delete(ledger.Releasing, lock.ID) // Another worktree may have queued its release.
+		}
+		lockledger.AddLocks(ledger, locks)
+		ledger.Scopes[request.Branch] = locks[0].Scope
+	})
+}
+
+// prepareEditing makes locked files writable, and reports those that are not on disk.
+func (l *Locker) prepareEditing(ctx context.Context, result LockResult) error {
+	if err := l.guard.ReplaceLockedPlaceholders(ctx, result.Locks); err != nil {
+		return err
+	}
+	paths := sliceutil.MapSlice(result.Locks, lockset.GetLockPath)
+	if err := checkout.MakeWritable(l.repo, sliceutil.MapSlice(lockset.ExpandLocks(result.Locks), lockset.GetLockPath)); err != nil {
+		return err
+	}
+	absentPaths := slices.DeleteFunc(paths, l.repo.IsOnDisk)
+	reportRedirectors(l.repo, l.reporter, result.Locks[:min(len(result.Locks), connection.MaxListedLocks)])
+	return reportAbsentFiles(ctx, l.repo, l.reporter, absentPaths[:min(len(absentPaths), connection.MaxListedLocks)], result.Synced)
+}
+
+// reportRedirectors warns of a locked file that only points to its asset. A save there would make a second copy.
+func reportRedirectors(repo *gitrepo.Repository, reporter notice.Reporter, locks []api.Lock) {
+	for _, lock := range locks {
+		if !evidence.CanBeRedirector(lock.Path) {
+			continue
+		}
+		content := snapshot.ReadSmallWorkingFile(repo, lock.Path, evidence.MaxRedirectorSize)
+		if target, isRedirector := evidence.ParseRedirector(content); isRedirector {
+			notice.NotifyInfo(reporter, explain.FormatName(lock.Path)+" is only a redirector to "+explain.FormatName(target)+
+				". If it is open in your editor, close it without saving, and edit the asset there.")
+			return
+		}
+	}
+}
+
+// reportAbsentFiles tells a mistyped or new path from one that the sync removed, or one outside a sparse checkout.
+func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, paths, synced []string) error {
+	var omitted []string
+	for _, absentPath := range paths {
+		versions, err := repo.LookUpVersions(absentPath, repo.BaseRevision, repo.Head)
+		if err != nil {
+			return err
+		}
+		switch pushed, committed := versions[0], versions[1]; {
+		case committed.Mode == 0 && slices.Contains(synced, absentPath):
+			notice.NotifyInfo(reporter, "The latest edit moved or deleted "+explain.FormatName(absentPath)+".")
+		case pushed.Mode == 0 && committed.Mode == 0:
+			notice.NotifyInfo(reporter, explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
+				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))
+		case strings.Contains(committed.Path, "/") && committed.Mode != 0:
+			omitted = append(omitted, committed.Path)
+		}
+	}
+	if len(omitted) == 0 {
+		return nil
+	}
+	cone, err := pathspec.ReadCone(ctx, repo)
+	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
+		return err
+	}
+	omitted = slices.DeleteFunc(omitted, func(filePath string) bool { return cone.HasDirectory(path.Dir(filePath)) })
+	if len(omitted) > 0 {
+		notice.NotifyInfo(reporter, explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
+			"Get it:  git causal download "+explain.QuotePaths(repo.GetRelativePath(path.Dir(omitted[0]))))
+	}
+	return nil
+}

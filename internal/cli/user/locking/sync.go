@@ -1,0 +1,449 @@
+package locking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filestate"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/localcarry"
+	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/mergeplan"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/positions"
+	"causal.example/causal/internal/cli/user/privatebranch"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// lockJob is the state of one lock command.
+type lockJob struct {
+	options commandline.LockOptions
+	request api.LockRequest
+	result  *LockResult
+	// hasOnlyFiles reports that options names no directory or glob.
+	hasOnlyFiles bool
+	// behind are the files that the latest attempt was refused, because their heads are missing.
+	behind []*api.Refusal
+	// carriedScope is set once the command may have made a carry.
+	carriedScope string
+	// previousTip is HEAD before the first sync. It is zero until one succeeds.
+	previousTip oid.ID
+}
+
+// syncAndLock continues after a lock request that returned err.
+func (l *Locker) syncAndLock(ctx context.Context, job *lockJob, err error) error {
+	for attempt := 0; attempt < connection.MaxAttempts && refusal.IsRefusedOnlyAs(err, api.CodeBehind); attempt++ {
+		job.behind = refusal.ListRefusedFiles(err)
+		if err := l.syncFiles(ctx, job); err != nil {
+			return err
+		}
+		synced := slices.Concat(job.result.Synced, refusal.ListRefusedPaths(err))
+		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
+		job.addDestinations()
+		if err := addPulledFiles(l.repo, job); err != nil {
+			return err
+		}
+		if err := removeVanishedPaths(l.repo, job); err != nil || len(job.request.Paths) == 0 {
+			return err
+		}
+		if len(job.result.Synced) == 1 { // reportNewPaths may need its chain.
+			l.server.Early.StartChain(ctx, client.ChainQuery{Scope: job.carriedScope, Path: job.result.Synced[0]})
+		}
+		job.result.Locks, err = l.RequestLocks(ctx, job.request)
+	}
+	return err
+}
+
+// addPulledFiles extends the request to the files that a sync has added to the selected paths.
+func addPulledFiles(repo *gitrepo.Repository, job *lockJob) error {
+	expanded, err := expandLockRequest(repo, job.options.Paths, job.request)
+	if err != nil {
+		return err
+	}
+	job.request.Paths = expanded.Paths
+	return nil
+}
+
+// addDestinations extends the request to the new paths of the files that were moved.
+func (j *lockJob) addDestinations() {
+	isRequested := pathspec.MatchFiles(j.request.Paths)
+	for _, file := range j.behind {
+		if head := file.MissingLink; head != nil && head.MovedToCount == 1 && !isRequested(head.MovedTo[0]) {
+			j.request.Paths = append(j.request.Paths, head.MovedTo[0])
+		}
+	}
+}
+
+// removeVanishedPaths drops from the request the files that the sync has removed, that have no edit in a chain, and that
+// the user did not name. They may be mergeable, and a lock on an absent path would make them unmergeable.
+func removeVanishedPaths(repo *gitrepo.Repository, job *lockJob) error {
+	selectors, err := selection.ParseLockSelectors(repo, job.options.Paths)
+	if err != nil {
+		return err
+	}
+	isNamed := pathspec.MatchFiles(sliceutil.MapSlice(selectors, func(selector pathspec.Selector) string { return selector.Path }))
+	var vanished []string
+	for _, file := range job.behind {
+		if head := file.MissingLink; head != nil && head.Index == 0 && head.Content == "" && !isNamed(file.Path) {
+			vanished = append(vanished, file.Path)
+		}
+	}
+	job.request.Paths = slices.DeleteFunc(job.request.Paths, pathspec.MatchFiles(vanished))
+	return nil
+}
+
+// syncFiles gives the working copy the heads of job.behind. It changes no shared branch.
+//
+// The server grants a lock on a pushed base revision that contains the head. If the branch
+// has the heads, that is its tip. Otherwise it is a carry on that tip, pushed to the private
+// branch. The user's unpushed commits are replayed on top. The working copy moves before the
+// push, so a sync that stops anywhere leaves at most a local carry, which the next one replaces.
+func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
+	branch, err := l.tracker.RegisterBranch(ctx)
+	if err != nil {
+		return err
+	}
+	if err := guard.RefuseSyncOfRewrittenBranch(ctx, l.repo, l.server, branch, job.options); err != nil {
+		return err
+	}
+	local, err := localcarry.ReadLocalCarries(ctx, l.repo, l.server, l.store, branch)
+	if err != nil {
+		return err
+	}
+	if err := l.RefuseStrandedEdits(ctx, local, job.behind); err != nil {
+		return explainBlockedSync(ctx, l.repo, err, job.options)
+	}
+	tip, err := branches.FetchTip(ctx, l.repo, l.server, branch.Name, branch.Tip)
+	if err != nil {
+		return err
+	}
+	tip = cmp.Or(tip, l.repo.SharedBase)
+	paths := listRetakenPaths(local, job)
+	choice := getRelatedChoice(l.repo, job.options)
+	plan, err := l.PlanReplacingCarry(ctx, local, tip, paths, choice)
+	if err != nil {
+		return err
+	}
+	if err := requireConfirmation(ctx, l.repo, job, plan, local.Files); err != nil {
+		return err
+	}
+	if refusal := plan.refuseUndecidedFiles(job); refusal != nil {
+		return refusal
+	}
+	if err := refuseDiscardingMerges(ctx, l.repo, l.server, job, branch.Scope); err != nil {
+		return err
+	}
+	// The new carry takes the unedited files again, as far as they are still needed.
+	isKept := local.FindNeeded(local.HasEdit)
+	ownCommits, err := local.RemoveSeparable(ctx, isKept, privatebranch.NewCarryResolver(ctx, l.repo, l.server, local, oid.Zero))
+	if err != nil {
+		return err
+	}
+	isFirstSync := job.carriedScope == ""
+	job.carriedScope = branch.Scope
+	err = l.applyCarry(ctx, local, plan, ownCommits)
+	if refusal.IsObstructed(err) && tip != l.repo.SharedBase {
+		// Other local changes prevent the pull, so the carry starts from what the working copy has.
+		// Its further related files are on the branch's tip, which every submit lands on, so they need no choice.
+		partial, planError := l.PlanReplacingCarry(ctx, local, l.repo.SharedBase, paths, choice)
+		if planError != nil {
+			return planError
+		}
+		needsPull, lookupError := hasUnplannedChange(l.repo, partial, tip, job.behind)
+		if lookupError != nil {
+			return lookupError
+		}
+		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then too.
+		if !needsPull && (len(partial.Files) > 0 || len(plan.Files) == 0) {
+			partial.tipPlan = &plan
+			err = l.applyCarry(ctx, local, partial, ownCommits)
+		}
+	}
+	if err != nil {
+		return explainBlockedSync(ctx, l.repo, plan.explainConflict(err), job.options)
+	}
+	notice.NotifyInfo(l.reporter, plan.describeTaken(local.Files, !job.options.IsForRestore)...)
+	notice.NotifyInfo(l.reporter, plan.describeMergeableReferences()...)
+	if !isFirstSync {
+		return nil // The user has not seen the carry that this sync replaced.
+	}
+	job.previousTip = local.Tip
+	return reportDroppedCarries(l.repo, l.reporter, local, plan)
+}
+
+// hasUnplannedChange reports whether tip changes a file in behind that plan omits, as it does a mergeable one.
+func hasUnplannedChange(repo *gitrepo.Repository, plan carryPlan, tip oid.ID, behind []*api.Refusal) (bool, error) {
+	isPlanned := plan.findKeys()
+	for _, file := range behind {
+		if isPlanned[filekey.FromPath(file.Path)] {
+			continue
+		}
+		versions, err := repo.LookUpVersions(file.Path, plan.parent, tip)
+		if err != nil || versions[0].ID != versions[1].ID {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// PlanReplacingCarry is planCompleteCarry for a carry that replaces those of local.
+func (l *Locker) PlanReplacingCarry(
+	ctx context.Context, local localcarry.LocalCarries, parent oid.ID, paths []string, choice commandline.RelatedChoice,
+) (carryPlan, error) {
+	kept := listKeptVersions(local)
+	plan, err := l.planCompleteCarry(ctx, local, parent, paths, choice, kept...)
+	// A restore from a backup can drop a carried revision.
+	if len(kept) > 0 && api.GetCode(err) == api.CodeInvalid {
+		return l.planCompleteCarry(ctx, local, parent, paths, choice)
+	}
+	return plan, err
+}
+
+// listKeptVersions returns the carried versions that held files need. A plan for the held files alone takes the lowest
+// link that each move requires, which would undo a later move of the same asset.
+func listKeptVersions(l localcarry.LocalCarries) []api.CarryReference {
+	isNeeded := l.FindNeeded(func(key filekey.Key) bool { return l.IsHeld[key] })
+	var versions []api.CarryReference
+	for _, file := range l.ListFiles(func(key filekey.Key) bool { return isNeeded[key] && !l.IsHeld[key] }) {
+		if !file.IsMergeable {
+			versions = append(versions, api.CarryReference{Path: file.Path, Revision: file.Revision})
+		}
+	}
+	return versions
+}
+
+// listRetakenPaths returns the files that are behind, and the carried ones that the user holds or requests.
+func listRetakenPaths(l localcarry.LocalCarries, job *lockJob) []string {
+	var paths []string
+	for _, file := range job.behind {
+		paths = append(paths, file.Path)
+	}
+	isRequested := pathspec.MatchFiles(job.request.Paths)
+	for _, file := range l.ListFiles(func(filekey.Key) bool { return true }) {
+		if l.IsHeld[file.GetKey()] || isRequested(file.Path) {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
+}
+
+// RefuseStrandedEdits refuses if a sync would replace a local edit in the group of a file in behind.
+func (l *Locker) RefuseStrandedEdits(ctx context.Context, local localcarry.LocalCarries, behind []*api.Refusal) error {
+	var changedPaths []string
+	for _, file := range behind {
+		for _, key := range filekey.ListGroupKeys(filekey.FromPath(file.Path)) {
+			if changed := local.Changes[key]; local.Changes.GetChange(changed.Path) != changeset.ChangeNone && !local.IsOnlyCarried(key) {
+				changedPaths = append(changedPaths, changed.Path)
+			}
+		}
+	}
+	if len(changedPaths) == 0 {
+		return nil
+	}
+	statuses, isStale, err := filestate.CheckFiles(ctx, l.server, l.reporter, local.Branch, connection.GetBaseRevision(l.repo), changedPaths)
+	if err := connection.RequireCurrent(isStale, err); err != nil {
+		return err
+	}
+	reports, err := l.checker.AssessStatuses(ctx, local.Branch.Scope, local.Changes, statuses)
+	if err != nil {
+		return err
+	}
+	isSafe := func(report filestate.FileReport) bool { return report.State != filestate.StateConflict }
+	if err := RefuseUnpushableEdits(slices.DeleteFunc(slices.Clone(reports), isSafe), "Nothing was changed."); err != nil {
+		return err
+	}
+	return refuseSupersededVersions(l.repo, local.Changes, reports)
+}
+
+// refuseDiscardingMerges refuses if an unpushed merge has a wrong version of a file in job.behind. The sync would
+// keep that version as the user's edit, and report that it took the head.
+func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, job *lockJob, scope string) error {
+	if repo.Head == repo.BaseRevision || job.options.IsForRestore {
+		return nil
+	}
+	repaired, err := mergeplan.RepairBranch(ctx, repo, server, mergeplan.MergeContext{Scope: scope}, nil)
+	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
+		return nil // Later commits build on the merge, and the user needs the lock to submit them with --overwrite.
+	}
+	if err != nil || repaired.Tip == repo.Head {
+		return err
+	}
+	var paths []string
+	for _, file := range job.behind {
+		versions, err := repo.LookUpVersions(file.Path, repo.Head, repaired.Tip)
+		if err != nil {
+			return err
+		}
+		if versions[0].ID != versions[1].ID {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return refusal.Refuse(refusal.CodeLocalEdits,
+		"Your unpushed merge discards a newer edit of "+refusal.DescribePaths(paths)+". Nothing was changed.",
+		"Correct the merge, and lock again:  git causal merge && "+job.options.FormatCommand())
+}
+
+// refuseSupersededVersions returns a *checkout.BlockedError for each uncommitted version of an older link, if the
+// head has restored the content in HEAD. The update would not touch such a file, which would then undo the head.
+func refuseSupersededVersions(repo *gitrepo.Repository, changes changeset.LocalFiles, reports []filestate.FileReport) error {
+	var blocked checkout.BlockedError
+	for _, report := range reports {
+		if report.Change != changeset.ChangeUncommitted || report.MissingLink == nil {
+			continue
+		}
+		committed, err := repo.LookUpFile(repo.Head, report.Path)
+		if err != nil {
+			return err
+		}
+		headContent, _ := oid.Parse(report.MissingLink.Content) // A delete gives zero.
+		if committed.ID != headContent {
+			continue
+		}
+		blocked.Paths = append(blocked.Paths, report.Path)
+		if changes[filekey.FromPath(report.Path)].IsMissing {
+			blocked.DeletedPaths = append(blocked.DeletedPaths, report.Path)
+		}
+	}
+	if len(blocked.Paths) == 0 {
+		return nil
+	}
+	return &blocked
+}
+
+// RefuseUnpushableEdits returns nil if no report is of a stranded edit.
+func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) error {
+	var refusals []*api.Refusal
+	for _, report := range reports {
+		if report.IsUnpushableEdit() {
+			refusals = append(refusals, report.RefuseUnpushableEdit())
+		}
+	}
+	if len(refusals) == 0 {
+		return nil
+	}
+	return refusal.AddCommonCure(explain.CombineFiles(refusals, consequence), "Save them all:  git causal rescue")
+}
+
+// applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
+func (l *Locker) applyCarry(ctx context.Context, local localcarry.LocalCarries, plan carryPlan, ownCommits oid.ID) error {
+	branch := local.Branch
+	if ownCommits != l.repo.BaseRevision {
+		if err := mergeplan.CheckRelocations(ctx, l.repo, ownCommits, plan.parent); err != nil {
+			return err
+		}
+	}
+	files, err := LoadCarriedFiles(ctx, l.repo, plan)
+	if err != nil {
+		return err
+	}
+	target, integrated, err := integrateCarry(ctx, l.repo, l.server, local, plan.parent, files, ownCommits)
+	if err != nil {
+		return err
+	}
+	if err := l.tracker.MoveBranchOnto(ctx, integrated, plan.parent); err != nil {
+		return err
+	}
+	if len(files) == 0 {
+		if localstate.ReadPrivateBranch(l.repo).LocalBranch != branch.Name {
+			return nil
+		}
+		return privatebranch.DropPrivateBranch(ctx, l.repo, l.server)
+	}
+	err = l.manager.PushPrivateBranch(ctx, branch.Scope, target, plan.parent)
+	// A retract has voided a link since the plan. The next lock request finds the new head.
+	if code := api.GetCode(err); code == api.CodeBehind || code == api.CodeNoLock || code == api.CodeHeld {
+		return nil
+	}
+	return err
+}
+
+// integrateCarry returns the carry of files on parent, or parent if there are none, and ownCommits on top of that.
+func integrateCarry(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, local localcarry.LocalCarries, parent oid.ID, files []carry.File, ownCommits oid.ID,
+) (target, integrated oid.ID, err error) {
+	target = parent
+	if len(files) > 0 {
+		target, err = carry.NewStore(repo).Create(ctx, parent, files)
+		if err != nil {
+			return oid.Zero, oid.Zero, err
+		}
+	}
+	integrated, err = rewrite.Integrate(ctx, repo, ownCommits, target, func(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
+		return positions.ListRewritable(ctx, repo, server, tip)
+	}, privatebranch.NewCarryResolver(ctx, repo, server, local, target))
+	return target, integrated, err
+}
+
+// explainBlockedSync adds to ExplainError the cases of mergeable files, and of deleted or moved ones.
+func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error, options commandline.LockOptions) error {
+	blocked, isBlocked := errors.AsType[*checkout.BlockedError](err)
+	if !isBlocked {
+		return refusal.ExplainError(err)
+	}
+	if len(blocked.DeletedPaths) < len(blocked.Paths) {
+		isUnmergeable, findError := snapshot.FindUnmergeable(ctx, repo, blocked.Paths)
+		if findError != nil || slices.ContainsFunc(blocked.Paths, func(path string) bool { return isUnmergeable[path] }) {
+			return refusal.ExplainError(err)
+		}
+		if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
+			return err
+		}
+		pathspecs := explain.QuotePathspecs(blocked.Paths...)
+		return refusal.Refuse(refusal.CodeLocalEdits,
+			"The latest edit also changes "+refusal.DescribePaths(blocked.Paths)+", which you are editing. Nothing was changed.",
+			"Commit them, so that they can be merged:  git add --force -- "+pathspecs+
+				` && git commit -m "Describe the change" -- `+pathspecs+" && "+options.FormatCommand())
+	}
+	sidecars, err := listDeletedSidecars(ctx, repo, blocked.Paths)
+	if err != nil {
+		return err
+	}
+	return refusal.Refuse(refusal.CodeLocalEdits,
+		"You have deleted "+refusal.DescribePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
+		"Take that edit first, and then delete it again:  git restore -- "+
+			explain.QuotePathspecs(slices.Concat(blocked.Paths, sidecars)...)+" && "+options.FormatCommand())
+}
+
+// listDeletedSidecars returns the committed sidecars of owners that are not on disk, and not themselves in owners.
+func listDeletedSidecars(ctx context.Context, repo *gitrepo.Repository, owners []string) ([]string, error) {
+	var paths []string
+	for _, owner := range owners {
+		sidecars, err := repo.ListSidecars(repo.Head, owner)
+		if err != nil {
+			return nil, err
+		}
+		for _, sidecar := range sidecars {
+			paths = append(paths, sidecar.Path)
+		}
+	}
+	working, err := snapshot.ReadWorkingFiles(ctx, repo, slices.DeleteFunc(paths, pathspec.MatchFiles(owners)), false)
+	var deleted []string
+	for _, file := range working {
+		if file.IsAbsent() {
+			deleted = append(deleted, file.Path)
+		}
+	}
+	return deleted, err
+}

@@ -1,0 +1,166 @@
+package locking
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/timing"
+)
+
+const (
+	// ReconnectDelay is the pause before a failed poll or watch is repeated.
+	ReconnectDelay = 500 * time.Millisecond
+	// turnRenewalInterval keeps a turn reserved during a long sync. It must be
+	// well below the lease of a queue entry.
+	turnRenewalInterval = 3 * time.Second
+	// leaveTimeout limits the attempt to leave the queue, whose entries also lapse.
+	leaveTimeout = 2 * time.Second
+)
+
+// waitAndLock continues after a lock request that returned err. If the timeout
+// ends the wait, it returns the last refusal, or one for the lock that has replaced that refusal's.
+func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error {
+	isWaitable := func() bool {
+		if lockset.IsRefusedAsHeldElsewhere(l.server, err) {
+			return false // The queue is of users, so it would give the turn at once.
+		}
+		return refusal.IsRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) && !refusal.IsRefusedOnlyAs(err, api.CodeBehind)
+	}
+	if !isWaitable() {
+		return err
+	}
+	notice.NotifyInfo(l.reporter, "Joining the queue.")
+	queue := api.QueueRequest{Branch: job.request.Branch, Paths: job.request.Paths}
+	waitContext := ctx
+	if job.options.Timeout > 0 {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, job.options.Timeout)
+		defer cancel()
+	}
+	for isWaitable() {
+		blockingLock, waitError := waitForTurn(waitContext, l.server, l.reporter, queue)
+		if waitError != nil {
+			if ctx.Err() != nil || waitContext.Err() == nil {
+				err = waitError
+			} else {
+				notice.NotifyInfo(l.reporter, fmt.Sprintf("Leaving the queue, because --timeout %s has expired.", job.options.Timeout))
+				err = updateHeldRefusal(err, blockingLock, queue.Branch)
+			}
+			break
+		}
+		stopRenewal := startTurnRenewal(ctx, l.server, queue)
+		if err = followHead(ctx, l.repo, job.options); err == nil {
+			l.server.Early.StartCatchUp(ctx, job.request)
+			job.result.Locks, err = l.RequestLocks(ctx, job.request)
+			err = l.syncAndLock(ctx, job, err)
+		}
+		// A renewal that raced with the grant has queued the user again.
+		if hasRenewed := stopRenewal(); hasRenewed && err == nil {
+			leaveQueue(ctx, l.server, queue)
+		}
+	}
+	// A grant leaves the queues of the locked files only.
+	if err != nil || len(job.result.Locks) < len(job.request.Paths) {
+		leaveQueue(ctx, l.server, queue)
+	}
+	return err
+}
+
+// followHead reads HEAD and the base revision again, because the user keeps working during a wait.
+func followHead(ctx context.Context, repo *gitrepo.Repository, options commandline.LockOptions) error {
+	current, err := gitrepo.Open(ctx, repo.Root)
+	if err != nil {
+		return err
+	}
+	defer current.Close()
+	if current.Branch != repo.Branch {
+		return refusal.Refuse(refusal.CodeUsage, "The working copy left branch "+explain.FormatName(repo.Branch)+" during the wait. Nothing was locked.",
+			"Lock the files on the current branch:  "+options.FormatCommand())
+	}
+	if err := branches.RequireBranch(ctx, repo, options.FormatCommand()); err != nil || current.Head == repo.Head {
+		return err
+	}
+	repo.Head = current.Head
+	repo.BaseRevision, err = history.FindBaseRevision(ctx, repo)
+	return err
+}
+
+// updateHeldRefusal returns err, unless blockingLock was granted after it.
+func updateHeldRefusal(err error, blockingLock *api.Lock, branch string) error {
+	if blockingLock == nil || slices.ContainsFunc(refusal.ListRefusedFiles(err), func(file *api.Refusal) bool {
+		return file.Lock != nil && file.Lock.ID == blockingLock.ID
+	}) {
+		return err
+	}
+	return explain.RefuseHeldLock(blockingLock, branch, nil)
+}
+
+// waitForTurn repeats the server's long poll, across failovers and outages.
+// blockingLock is the lock of the last reply, if that had one.
+func waitForTurn(ctx context.Context, server *connection.Connection, reporter notice.Reporter, queue api.QueueRequest) (blockingLock *api.Lock, _ error) {
+	lastMessage := ""
+	for ctx.Err() == nil {
+		reply, err := server.WaitInQueue(ctx, queue)
+		if reply.IsTurn || (err != nil && !client.IsRetryable(err)) {
+			return blockingLock, err
+		}
+		message := describeWait(reply)
+		if err == nil {
+			blockingLock = reply.Lock
+		} else {
+			message = "Waiting for the server to come back."
+			timing.Sleep(ctx, ReconnectDelay)
+		}
+		if message != lastMessage && ctx.Err() == nil {
+			notice.NotifyInfo(reporter, message)
+			lastMessage = message
+		}
+	}
+	return blockingLock, ctx.Err()
+}
+
+func describeWait(reply api.QueueReply) string {
+	message := "Waiting for your turn."
+	if reply.Lock != nil {
+		message = fmt.Sprintf("Waiting for %s, which %s holds.", explain.FormatName(reply.Lock.Path), reply.Lock.Owner.Name)
+	}
+	return fmt.Sprintf("%s You are number %d in the queue.", message, reply.WaitersAhead+1)
+}
+
+func startTurnRenewal(ctx context.Context, server *connection.Connection, queue api.QueueRequest) (stop func() (hasRenewed bool)) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan bool)
+	go func() {
+		hasRenewed := false
+		for timing.Sleep(ctx, turnRenewalInterval) {
+			hasRenewed = true
+			// A turn that is lost shows as a refusal of the lock request.
+			_, _ = server.WaitInQueue(ctx, queue)
+		}
+		done <- hasRenewed
+	}()
+	return func() bool {
+		cancel()
+		return <-done
+	}
+}
+
+func leaveQueue(ctx context.Context, server *connection.Connection, queue api.QueueRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	queue.Leave = true
+	_, _ = server.WaitInQueue(ctx, queue)
+}

@@ -1,0 +1,237 @@
+// Package output prints results, notices and refusals as text or JSON.
+package output
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/shell"
+	"causal.example/causal/internal/timing"
+)
+
+const (
+	// progressInterval is the time before a transfer first shows its progress, and between updates.
+	progressInterval = 400 * time.Millisecond
+	// maxFileNotices bounds the notices of one kind that name a file, in text. JSON has all.
+	maxFileNotices = 5
+	// minSpinnerFiles is the number of files from which a request gets a spinner.
+	minSpinnerFiles = 5000
+	// MaxListedItems bounds the lines of one kind in a text summary. JSON has all.
+	MaxListedItems = 10
+)
+
+// Printer writes a command's output. It implements notice.Reporter.
+type Printer struct {
+	Stdout, stderr io.Writer
+	IsJSON         bool
+	isTerminal     bool
+	// dialect applies to text. JSON has POSIX commands on every system.
+	dialect shell.Dialect
+
+	mutex sync.Mutex
+	// notices are those that no JSON object has included yet.
+	notices      []notice.Notice
+	countsByKind map[notice.NoticeKind]int
+}
+
+func NewPrinter(stdout, stderr io.Writer) *Printer {
+	file, isFile := stderr.(*os.File)
+	return &Printer{
+		Stdout: stdout, stderr: stderr, isTerminal: isFile && term.IsTerminal(int(file.Fd())),
+		dialect: shell.SelectDialect(os.Getenv(shell.Variable), runtime.GOOS), countsByKind: map[notice.NoticeKind]int{},
+	}
+}
+
+// renderAdvice returns text with its commands abbreviated, and in the syntax of the user's shell.
+func (p *Printer) renderAdvice(text string) string {
+	return shell.RenderAdvice(abbreviateCommands(text), p.dialect)
+}
+
+func (p *Printer) Notify(notice notice.Notice) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.IsJSON {
+		p.notices = append(p.notices, notice)
+		return
+	}
+	if notice.Path != "" {
+		p.countsByKind[notice.Kind]++
+	}
+	if notice.Path == "" || p.countsByKind[notice.Kind] <= maxFileNotices {
+		p.printMessage(notice.Message)
+	}
+}
+
+func (p *Printer) printMessage(message string) {
+	fmt.Fprintln(p.stderr, p.renderAdvice(gitproto.SanitizeMessage(message)))
+}
+
+// printOmittedNotices counts the notices that Notify has left out.
+func (p *Printer) printOmittedNotices() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	subjects := map[notice.NoticeKind]string{
+		notice.NoticeForced: "More locks that were forced", notice.NoticeConflict: "More edits that cannot land",
+		notice.NoticeReleased: "More files that were released",
+	}
+	for _, kind := range slices.Sorted(maps.Keys(p.countsByKind)) {
+		if omittedCount := p.countsByKind[kind] - maxFileNotices; omittedCount > 0 {
+			fmt.Fprintf(p.stderr, "%s: %d\n", cmp.Or(subjects[kind], "More such files"), omittedCount)
+		}
+	}
+	clear(p.countsByKind)
+}
+
+func (p *Printer) GetTerminal() io.Writer {
+	if !p.isTerminal {
+		return nil
+	}
+	return p.stderr
+}
+
+// byteCounter counts what is written to it, from any goroutine.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+func (p *Printer) StartTransfer(label string, totalSize int64) (counter io.Writer, finish func()) {
+	if !p.isTerminal || totalSize == 0 {
+		return io.Discard, func() {}
+	}
+	var transferred byteCounter
+	var drawing sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	drawing.Go(func() {
+		erase := ""
+		for timing.Sleep(ctx, progressInterval) {
+			// A retry sends some bytes twice.
+			size := min(transferred.Load(), totalSize)
+			erase = gitcli.EraseLine
+			fmt.Fprintf(p.stderr, "%s%s: %d%% (%s of %s)", erase, label, 100*size/totalSize,
+				humanize.Bytes(uint64(size)), humanize.Bytes(uint64(totalSize)))
+		}
+		fmt.Fprint(p.stderr, erase)
+	})
+	return &transferred, func() {
+		cancel()
+		drawing.Wait()
+	}
+}
+
+func (p *Printer) StartSpinner(label string, fileCount int) (finish func()) {
+	if !p.isTerminal || fileCount < minSpinnerFiles {
+		return func() {}
+	}
+	progress := mpb.New(mpb.WithOutput(p.stderr))
+	spinner := progress.AddSpinner(0, mpb.BarWidth(1),
+		mpb.PrependDecorators(decor.Name(fmt.Sprintf("%s %d files", label, fileCount))), mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO)))
+	return func() {
+		spinner.Abort(true)
+		progress.Wait()
+	}
+}
+
+// printJSON writes value, a struct with fields, on one line with the pending notices.
+func (p *Printer) printJSON(value any) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	encoded, err := api.MarshalJSON(value)
+	if err != nil {
+		return err
+	}
+	notices, err := api.MarshalJSON(append([]notice.Notice{}, p.notices...))
+	if err != nil {
+		return err
+	}
+	p.notices = nil
+	_, err = fmt.Fprintf(p.Stdout, "%s,\"notices\":%s}\n", encoded[:len(encoded)-1], notices)
+	return err
+}
+
+func (p *Printer) PrintRefusal(refusal *api.Refusal) {
+	if !p.IsJSON || p.printJSON(refusal) != nil {
+		p.printOmittedNotices()
+		p.printMessage(refusal.Message)
+	}
+}
+
+func PrintResult[Result any](p *Printer, result Result, render func(*TextWriter, Result)) error {
+	if p.IsJSON {
+		return p.printJSON(result)
+	}
+	p.printOmittedNotices()
+	var text strings.Builder
+	writer := &TextWriter{table: tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)}
+	render(writer, result)
+	if err := writer.table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(p.Stdout, p.renderAdvice(text.String()))
+	return err
+}
+
+// TextWriter collects lines in memory. Tabs in a format separate aligned columns.
+type TextWriter struct{ table *tabwriter.Writer }
+
+// Printf writes one line. String arguments may come from other users, so their
+// control characters are escaped.
+func (w *TextWriter) Printf(format string, arguments ...any) {
+	for index, argument := range arguments {
+		if text, isText := argument.(string); isText {
+			arguments[index] = explain.FormatName(text)
+		}
+	}
+	fmt.Fprintf(w.table, format+"\n", arguments...)
+}
+
+func (w *TextWriter) PrintLines(lines []string) {
+	for _, line := range lines {
+		w.Printf("%s", line)
+	}
+}
+
+// PrintPaths writes one line per path, or only their number if there are many.
+func (w *TextWriter) PrintPaths(label string, paths []string) {
+	if len(paths) > MaxListedItems {
+		w.Printf("%s %d files", label, len(paths))
+		return
+	}
+	for _, path := range paths {
+		w.Printf("%s %s", label, path)
+	}
+}
+
+func (w *TextWriter) PrintLocks(label string, locks []api.Lock) {
+	paths := make([]string, len(locks))
+	for index, lock := range locks {
+		paths[index] = lock.Path
+	}
+	w.PrintPaths(label, paths)
+}
+
+// MaxListedLocks is the number of locks above which they are counted by holder.
+const MaxListedLocks = 20

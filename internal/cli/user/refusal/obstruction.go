@@ -1,0 +1,72 @@
+package refusal
+
+import (
+	"errors"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/sliceutil"
+)
+
+// IsObstructed reports an update that local changes prevent.
+func IsObstructed(err error) bool {
+	_, isBlocked := errors.AsType[*checkout.BlockedError](err)
+	_, isConflict := errors.AsType[*rewrite.ConflictError](err)
+	return isBlocked || isConflict
+}
+
+// IsUnmerged reports an update that unresolved conflicts prevent. A stash pop leaves them with no operation in progress.
+func IsUnmerged(err error) bool {
+	_, hasConflicts := errors.AsType[*checkout.UnmergedError](err)
+	return hasConflicts
+}
+
+// ExplainError turns a command's err into a refusal with advice, if local changes caused it. It returns any other error unchanged.
+func ExplainError(err error) error {
+	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
+		paths := explain.QuotePaths(blocked.Paths...)
+		return Refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+SummarizePaths(blocked.Paths)+".",
+			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
+	}
+	if unfiltered, ok := errors.AsType[*checkout.UnfilteredError](err); ok {
+		return RefuseUnfilteredFiles(unfiltered, "")
+	}
+	if conflict, ok := errors.AsType[*rewrite.ConflictError](err); ok {
+		if paths := conflict.StalePaths; len(paths) > 0 {
+			return Refuse(CodeMergeConflict, "Your unpushed change to "+SummarizePaths(paths)+" cannot land.",
+				"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
+		}
+		return Refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+SummarizePaths(conflict.Paths)+".",
+			"Merge them, which shows how to resolve each conflict:  git causal merge")
+	}
+	if unmerged, ok := errors.AsType[*checkout.UnmergedError](err); ok {
+		remedy := "Resolve them, mark them as resolved, and try again:  git add -- " +
+			explain.QuotePathspecs(unmerged.Paths...)
+		// Marking such a file as resolved would silently keep whichever version Git left.
+		if paths := unmerged.UnmergeablePaths; len(paths) > 0 {
+			remedy = "Save the version that cannot stay, and try again:  git causal rescue " + explain.QuotePaths(paths...)
+		}
+		return Refuse(CodeLocalEdits,
+			"Nothing was changed, because of unresolved conflicts in "+SummarizePaths(unmerged.Paths)+".", remedy)
+	}
+	return err
+}
+
+// RefuseUnfilteredFiles explains why placeholders remain. consequence is empty or starts with a space.
+func RefuseUnfilteredFiles(cause *checkout.UnfilteredError, consequence string) error {
+	paths := cause.PathsWithoutAttribute
+	if len(paths) == 0 {
+		return Refuse(CodeLocalEdits,
+			"A placeholder remains at "+SummarizePaths(cause.Paths)+", because this clone's filter.lfs settings skip it."+consequence,
+			"Reset them, and try again:  git lfs install --local --skip-repo --force && git causal download")
+	}
+	lines := []string{"A placeholder remains at " + SummarizePaths(paths) + ", because the attribute filter=lfs does not apply to it in this clone." +
+		consequence, "A pattern matches another letter case only where core.ignorecase is set, as on Windows and macOS."}
+	for _, path := range paths {
+		lines = append(lines, FormatAttributesAdvice(GetOwnAttributesPath(path), lfsfiles.FormatAttributesPattern(path)+" "+lfsfiles.LFSAttributes))
+	}
+	return Refuse(CodeLocalEdits, append(lines, "Then try again:  git add -- "+
+		explain.QuotePathspecs(sliceutil.ListDistinct(sliceutil.MapSlice(paths, GetOwnAttributesPath))...)+" && git causal download")...)
+}

@@ -1,0 +1,518 @@
+// Package restoreplan finds an earlier version of a file, follows the file's moves since then, and plans its
+// restore.
+package restoreplan
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/rewrite"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Sources reads the commits and chains that a restore is planned from.
+type Sources struct {
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	reporter notice.Reporter
+}
+
+// NewSources does no I/O.
+func NewSources(repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter) *Sources {
+	return &Sources{repo: repo, server: server, reporter: reporter}
+}
+
+// restoredVersion is one file that a restore writes.
+type restoredVersion struct {
+	// Version is absent if the restore deletes path.
+	Version gitrepo.File
+	Path    string
+	// Replaced are the links that version lacks, oldest first.
+	Replaced []api.Link
+	// replacesLocalEdit reports an unpushed edit that version lacks.
+	replacesLocalEdit bool
+}
+
+// restoredAsset is an asset with its sidecars.
+type restoredAsset struct {
+	restoredVersion
+	origin   versionOrigin
+	route    assetRoute
+	sidecars []restoredVersion
+	// isMoveSource marks the delete or the redirector of a move whose destination the plan has too.
+	isMoveSource bool
+}
+
+type RestorePlan []restoredAsset
+
+func (p RestorePlan) ListPaths() []string {
+	return sliceutil.MapSlice(p, func(asset restoredAsset) string { return asset.Path })
+}
+
+func (p RestorePlan) ListVersions() (versions []restoredVersion) {
+	for _, asset := range p {
+		versions = append(append(versions, asset.restoredVersion), asset.sidecars...)
+	}
+	return versions
+}
+
+// planAssets plans the assets at namedPaths. A version goes to destination, unless that is "". It then follows the
+// live moves of its asset, or keeps its own path if a move that no live link has brought it there.
+func (r VersionReader) planAssets(ctx context.Context, namedPaths []string, destination, revisionName string) (RestorePlan, error) {
+	var plan RestorePlan
+	versionPaths := map[filekey.Key]string{}
+	for _, namedPath := range namedPaths {
+		version, err := r.findVersion(ctx, namedPath)
+		if err != nil {
+			return nil, err
+		}
+		asset, err := r.planAsset(ctx, version, destination)
+		if err == nil {
+			err = r.refuseConflictMarkers(ctx, asset, namedPaths, namedPath)
+		}
+		if err != nil {
+			return nil, err
+		}
+		other, isPlanned := versionPaths[filekey.FromPath(asset.Path)]
+		if isPlanned && other != version.Path {
+			return nil, refusal.Refuse(api.CodeConflict,
+				refusal.DescribePaths([]string{other, version.Path})+" of that revision both belong at "+explain.FormatName(asset.Path)+". Nothing was restored.",
+				"Restore the first:  "+explain.FormatRestoreCommand(revisionName, other),
+				"Or the second:  "+explain.FormatRestoreCommand(revisionName, version.Path))
+		}
+		if !isPlanned {
+			versionPaths[filekey.FromPath(asset.Path)], plan = version.Path, append(plan, asset)
+		}
+	}
+	if destination != "" {
+		return plan, nil
+	}
+	return r.addMoveSources(ctx, plan, namedPaths)
+}
+
+// addMoveSources takes a move whole from the revision, if namedPaths has both its source and its destination.
+func (r VersionReader) addMoveSources(ctx context.Context, plan RestorePlan, namedPaths []string) (RestorePlan, error) {
+	var sources []string
+	isNamed := pathspec.MatchFiles(namedPaths)
+	for _, asset := range plan {
+		if isNamed(asset.Version.Path) {
+			sources = append(sources, asset.origin.sources...)
+		}
+	}
+	isSource, isPlanned := pathspec.MatchFiles(sources), pathspec.MatchFiles(plan.ListPaths())
+	for _, namedPath := range namedPaths {
+		if !isSource(namedPath) || isPlanned(namedPath) {
+			continue
+		}
+		version, isMovable, err := r.findMoveSource(ctx, namedPath)
+		if err != nil {
+			return nil, err
+		}
+		if !isMovable {
+			continue
+		}
+		source, err := r.planAsset(ctx, version, namedPath)
+		if err != nil {
+			return nil, err
+		}
+		source.isMoveSource = true
+		plan = append(plan, source)
+	}
+	return plan, nil
+}
+
+// findMoveSource returns the file of the revision at sourcePath, and whether writing it removes the asset of the head.
+// If the head is a delete, only a carry would remove the file, and an unlock drops that carry.
+func (r VersionReader) findMoveSource(ctx context.Context, sourcePath string) (_ gitrepo.File, isMovable bool, _ error) {
+	version, err := r.Sources.repo.LookUpFile(r.Revision, sourcePath)
+	if err != nil || snapshot.HasAsset(ctx, r.Sources.repo, version) {
+		return version, false, err
+	}
+	links, err := r.listLiveLinks(ctx, sourcePath)
+	return version, err == nil && links[len(links)-1].Content != "", err
+}
+
+func (r VersionReader) planAsset(ctx context.Context, version gitrepo.File, destination string) (asset restoredAsset, err error) {
+	repo := r.Sources.repo
+	asset.Version = version
+	if asset.origin, err = r.findOrigin(ctx, version); err != nil {
+		return asset, err
+	}
+	if asset.route, err = r.followMoves(ctx, asset.origin); err != nil {
+		return asset, err
+	}
+	isNewRedirector := !version.IsAbsent() && !snapshot.HasAsset(ctx, repo, version) && snapshot.HasAsset(ctx, repo, asset.origin.file)
+	if len(asset.origin.sources) > 0 || isNewRedirector {
+		destination = cmp.Or(destination, version.Path)
+	}
+	// A change of spelling is no link.
+	if asset.Path, err = rewrite.RespellPath(repo, repo.Head, cmp.Or(destination, asset.route.getLastPath())); err != nil {
+		return asset, err
+	}
+	if err := r.refuseMergeable(ctx, asset.restoredVersion); err != nil {
+		return asset, err
+	}
+	if filekey.FromPath(asset.Path) == filekey.FromPath(asset.route.getLastPath()) && !asset.origin.isBaseUnknown {
+		asset.Replaced = asset.route.edits
+	}
+	if err := r.addReplacedEdits(ctx, &asset.restoredVersion, asset.origin); err != nil {
+		return asset, err
+	}
+	asset.sidecars, err = r.planSidecars(ctx, asset)
+	return asset, err
+}
+
+// refuseMergeable judges the version, and the file that it replaces. An absent file has no content to judge.
+func (r VersionReader) refuseMergeable(ctx context.Context, file restoredVersion) error {
+	current, err := r.Sources.repo.LookUpFile(r.Sources.repo.Head, file.Path)
+	if err != nil {
+		return err
+	}
+	commits := []oid.ID{r.Revision, r.Sources.repo.Head}
+	for index, version := range []gitrepo.File{file.Version, current} {
+		// A version that is unmergeable at its own path makes that path unmergeable.
+		if version.IsAbsent() || index == 1 && version.Path == file.Version.Path && !file.Version.IsAbsent() {
+			continue
+		}
+		_, isMergeable, err := r.findPosition(ctx, commits[index], version.Path)
+		if err != nil {
+			return err
+		}
+		if isMergeable {
+			return refusal.Refuse(api.CodeMergeable, explain.FormatName(version.Path)+" is mergeable, so it has no chain.",
+				"Compare the versions:  git diff HEAD "+r.Revision.String()+" -- "+explain.QuotePathspecs(version.Path))
+		}
+	}
+	return nil
+}
+
+// addReplacedEdits counts the head and an unpushed edit as replaced, unless the version descends from their content.
+func (r VersionReader) addReplacedEdits(ctx context.Context, file *restoredVersion, origin versionOrigin) error {
+	repo := r.Sources.repo
+	links, err := r.listLiveLinks(ctx, file.Path)
+	if err != nil {
+		return err
+	}
+	head := links[len(links)-1]
+	content, _ := oid.Parse(head.Content) // A delete gives zero.
+	switch {
+	case content == file.Version.ID:
+		file.Replaced = nil
+	case len(file.Replaced) == 0 && !content.IsZero() && !origin.isAncestor[content]:
+		file.Replaced = []api.Link{head}
+	}
+	versions, err := repo.LookUpVersions(file.Path, repo.Head, repo.SharedBase)
+	if err != nil || versions[0].ID == versions[1].ID || versions[0].IsAbsent() || origin.isAncestor[versions[0].ID] {
+		return err
+	}
+	position, isMergeable, err := r.findPosition(ctx, repo.Head, file.Path)
+	file.replacesLocalEdit = position.IsEdit || isMergeable
+	return err
+}
+
+// planSidecars gives asset the sidecars that its version has. If that has none, the path keeps its own.
+func (r VersionReader) planSidecars(ctx context.Context, asset restoredAsset) (planned []restoredVersion, _ error) {
+	repo := r.Sources.repo
+	current, err := repo.ListSidecars(repo.Head, asset.Path)
+	if err != nil {
+		return nil, err
+	}
+	if asset.Version.IsAbsent() {
+		return sliceutil.MapSlice(current, func(file gitrepo.File) restoredVersion {
+			return restoredVersion{Version: gitrepo.File{Path: file.Path}, Path: file.Path}
+		}), nil
+	}
+	sidecars, isInRevision, err := r.findSidecars(ctx, asset, len(current) > 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, sidecar := range sidecars {
+		file := restoredVersion{Version: sidecar, Path: asset.Path + path.Ext(sidecar.Path)}
+		isInUse, err := r.isGUIDInUse(ctx, file)
+		if err != nil {
+			return nil, err
+		}
+		if isInUse {
+			continue
+		}
+		origin := versionOrigin{isAncestor: map[oid.ID]bool{sidecar.ID: true}}
+		if isInRevision {
+			origin, err = r.findOrigin(ctx, sidecar)
+		}
+		if err == nil {
+			err = r.addReplacedEdits(ctx, &file, origin)
+		}
+		if err != nil {
+			return nil, err
+		}
+		planned = append(planned, file)
+	}
+	return planned, nil
+}
+
+// findSidecars returns the sidecars of the version of asset. A conflict leaves a version beside the other side's
+// sidecars, or none, so they then come from the commit that the version is from. hasSidecars describes asset.path.
+func (r VersionReader) findSidecars(
+	ctx context.Context, asset restoredAsset, hasSidecars bool,
+) (_ []gitrepo.File, isInRevision bool, _ error) {
+	repo := r.Sources.repo
+	sidecars, err := repo.ListSidecars(r.Revision, asset.Version.Path)
+	if err != nil {
+		return nil, false, err
+	}
+	isMissing := len(sidecars) == 0 && !hasSidecars
+	if !isMissing && !asset.origin.isBaseUnknown {
+		return sidecars, true, nil
+	}
+	if isSaved, err := r.isChangedWith(ctx, asset.Version, sidecars); err != nil || isSaved {
+		return sidecars, true, err
+	}
+	if earlier, err := repo.ListSidecars(asset.origin.commit, asset.origin.file.Path); err != nil || isMissing && len(earlier) > 0 {
+		return earlier, false, err
+	}
+	commit, err := r.findEarlierCommit(ctx, asset, isMissing)
+	if err != nil || commit.IsZero() {
+		return sidecars, true, err
+	}
+	earlier, err := repo.ListSidecars(commit, asset.Version.Path)
+	if len(earlier) == 0 {
+		return sidecars, true, err
+	}
+	return earlier, false, err
+}
+
+// isChangedWith reports whether the revision has any of sidecars from the commit from which it has version.
+func (r VersionReader) isChangedWith(ctx context.Context, version gitrepo.File, sidecars []gitrepo.File) (bool, error) {
+	versionChange, err := history.FindLastChange(ctx, r.Sources.repo, r.Revision, version.Path)
+	for index := 0; err == nil && index < len(sidecars); index++ {
+		var sidecarChange oid.ID
+		if sidecarChange, err = history.FindLastChange(ctx, r.Sources.repo, r.Revision, sidecars[index].Path); sidecarChange == versionChange {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// findEarlierCommit returns the revision of the link that has the version of asset, or zero. For a version from a
+// conflict, it falls back to the stash that has it and, with acceptsAnyLink, to the last link of its path with content.
+func (r VersionReader) findEarlierCommit(ctx context.Context, asset restoredAsset, acceptsAnyLink bool) (oid.ID, error) {
+	links, err := r.ListLinks(ctx, asset.Version.Path)
+	if err != nil {
+		return oid.Zero, err
+	}
+	slices.Reverse(links)
+	index := slices.IndexFunc(links, func(link api.Link) bool { return link.Content == connection.FormatID(asset.Version.ID) })
+	if index < 0 && asset.origin.isBaseUnknown {
+		stash, err := r.Sources.repo.ResolveCommit(ctx, "refs/stash")
+		if err != nil {
+			return oid.Zero, err
+		}
+		if stashed, err := r.Sources.repo.LookUpFile(stash, asset.Version.Path); err != nil || stashed.ID == asset.Version.ID {
+			return stash, err
+		}
+		index = slices.IndexFunc(links, func(link api.Link) bool { return acceptsAnyLink && link.Content != "" })
+	}
+	if index < 0 {
+		return oid.Zero, nil
+	}
+	revisions, err := branches.FetchRevisions(ctx, r.Sources.repo, r.Sources.server, links[index:index+1])
+	return revisions[links[index].Revision], err
+}
+
+// isGUIDInUse reports whether sidecar would replace a GUID with one that HEAD still has at the sidecar's old path.
+// A conflict can leave a version beside the sidecars of another asset.
+func (r VersionReader) isGUIDInUse(ctx context.Context, sidecar restoredVersion) (bool, error) {
+	repo := r.Sources.repo
+	var guids []string
+	for _, filePath := range []string{sidecar.Version.Path, sidecar.Path} {
+		file, err := repo.LookUpFile(repo.Head, filePath)
+		if err != nil {
+			return false, err
+		}
+		guids = append(guids, snapshot.ReadGUID(ctx, repo, file))
+	}
+	return guids[0] != "" && guids[1] != "" && guids[0] != guids[1] && guids[0] == snapshot.ReadGUID(ctx, repo, sidecar.Version), nil
+}
+
+// refuseConflictMarkers refuses a version of namedPath that is a committed conflict, and names the one before it.
+func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restoredAsset, namedPaths []string, namedPath string) error {
+	repo := r.Sources.repo
+	files := RestorePlan{asset}.ListVersions()
+	if asset.origin.commit == r.Revision && !asset.origin.isBaseUnknown {
+		files = asset.sidecars // The server accepts no link with conflict markers.
+	}
+	for _, file := range files {
+		hasMarkers, err := snapshot.HasCommittedMarkers(ctx, repo, file.Version)
+		if err != nil {
+			return err
+		}
+		if !hasMarkers {
+			continue
+		}
+		lastChange, err := history.FindLastChange(ctx, repo, r.Revision, file.Version.Path)
+		if err != nil {
+			return err
+		}
+		commit, err := repo.ReadCommit(lastChange)
+		if err != nil || len(commit.Parents) == 0 {
+			return err
+		}
+		formatCommand := func(source oid.ID, paths ...string) string {
+			return explain.FormatRestoreCommand(source.String(), sliceutil.MapSlice(paths, repo.GetRelativePath)...)
+		}
+		lines := []string{
+			"That version of " + explain.FormatName(file.Version.Path) + " has conflict markers. Nothing was restored.",
+			"Restore the version before it:  " + formatCommand(commit.Parents[0], asset.Version.Path),
+		}
+		if otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), pathspec.MatchFiles([]string{namedPath})); len(otherPaths) > 0 {
+			lines = append(lines, "Restore the other files:  "+formatCommand(r.Revision, otherPaths...))
+		}
+		return refusal.Refuse(refusal.CodeMergeConflict, lines...)
+	}
+	return nil
+}
+
+// describeReplacedVersions names the latest edit that plan replaces, and counts the others. paths have those edits.
+func describeReplacedVersions(plan RestorePlan) (lines, paths []string, latest *api.Link) {
+	authorsByRevision := map[string]string{}
+	for _, file := range plan.ListVersions() {
+		if len(file.Replaced) > 0 || file.replacesLocalEdit {
+			paths = append(paths, file.Path)
+		}
+		for index, link := range file.Replaced {
+			authorsByRevision[link.Revision] = cmp.Or(link.Author, "an earlier author")
+			if latest == nil || !link.Time.Before(latest.Time) {
+				latest = &file.Replaced[index]
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return nil, nil, nil
+	}
+	if latest == nil {
+		return []string{"That version of " + refusal.DescribePaths(paths) + " lacks your unpushed edit."}, paths, nil
+	}
+	authors := slices.Compact(slices.Sorted(maps.Values(authorsByRevision)))
+	editCount := english.Plural(len(authorsByRevision), "later edit", "")
+	return []string{
+		"That version of " + refusal.DescribePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) + ".",
+		explain.DescribeLink(latest),
+	}, paths, latest
+}
+
+func refuseReplacedVersions(plan RestorePlan, options RestoreOptions) error {
+	lines, paths, latest := describeReplacedVersions(plan)
+	if len(paths) == 0 {
+		return nil
+	}
+	lines[0] += " Nothing was restored."
+	options.Overwrite = true
+	refusal := refusal.Refuse(api.CodeDiscardsEdit, append(lines, "To discard that work, and replace it:  "+options.FormatCommand())...)
+	refusal.Path, refusal.MissingLink = paths[0], latest
+	return refusal
+}
+
+// RestoreOptions are the arguments of Restore.
+type RestoreOptions struct {
+	// Revision is a commit of the clone or of the server, or a branch of the server.
+	Revision string
+	// Paths name assets, each by its path at Revision or by its current one.
+	Paths []string
+	// Overwrite allows a version to replace edits that it does not descend from.
+	Overwrite bool
+	// Destination, if set, gets the version in place of the asset's current path. Paths must then name one asset.
+	Destination string
+	// KeepBoth allows Destination to get a GUID that another file has.
+	KeepBoth bool
+}
+
+func (o RestoreOptions) FormatCommand() string {
+	command := explain.FormatRestoreCommand(o.Revision, o.Paths...)
+	if o.Destination != "" {
+		command += " --to " + explain.QuotePaths(o.Destination)
+	}
+	if o.KeepBoth {
+		command += " --keep-both"
+	}
+	if o.Overwrite {
+		command += " --overwrite"
+	}
+	return command
+}
+
+// PlanRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that
+// may copy an asset without options.KeepBoth. lockedPaths are the files that the command has locked so far.
+func (r VersionReader) PlanRestore(
+	ctx context.Context, paths []string, destination string, lockedPaths []string, options RestoreOptions,
+) (RestorePlan, error) {
+	plan, err := r.planAssets(ctx, paths, destination, options.Revision)
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := PrepareRestoredFiles(ctx, r.Sources.repo, plan); err != nil {
+		return nil, err
+	}
+	if !options.KeepBoth {
+		if err := r.refuseSecondCopies(ctx, plan, options, slices.Equal(plan.ListPaths(), lockedPaths)); err != nil {
+			return nil, err
+		}
+	}
+	if options.Overwrite {
+		return plan, nil
+	}
+	return plan, refuseReplacedVersions(plan, options)
+}
+
+// PrepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
+func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan RestorePlan) ([]gitrepo.File, snapshot.Inventory, error) {
+	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restoredVersion) gitrepo.File {
+		return gitrepo.File{Path: file.Path, Mode: file.Version.Mode, ID: file.Version.ID}
+	}))
+	if err != nil {
+		return nil, snapshot.Inventory{}, err
+	}
+	replaced, err := readReplacedVersions(ctx, repo, files)
+	return files, replaced, err
+}
+
+// readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
+func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) (snapshot.Inventory, error) {
+	changes := changeset.LocalFiles{}
+	if err := changes.AddUncommitted(ctx, repo); err != nil {
+		return snapshot.Inventory{}, err
+	}
+	inventory, err := snapshot.ReadInventory(ctx, repo, sliceutil.MapSlice(files, func(file gitrepo.File) string { return file.Path }), false)
+	var blocked checkout.BlockedError
+	for index, local := range inventory.Files {
+		isLost := func(version gitrepo.File) bool {
+			return version.ID != files[index].ID && version.ID != local.Committed.ID
+		}
+		isOutsideCone := local.Working.IsAbsent() && !changes.HasPath(local.Working.Path)
+		if (isLost(local.Working) && !isOutsideCone) || (local.HasStagedOnlyEdit() && isLost(local.Staged)) {
+			blocked.Paths = append(blocked.Paths, files[index].Path)
+		}
+	}
+	if err != nil || len(blocked.Paths) == 0 {
+		return inventory, err
+	}
+	return inventory, refusal.ExplainError(&blocked)
+}
