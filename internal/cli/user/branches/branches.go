@@ -65,6 +65,7 @@ func RequireBranch(ctx context.Context, repo *gitrepo.Repository, retryCommand s
 	return nil
 }
 
+// DescribeUnfinished is the first line of a refusal during the Git subcommand operation.
 func DescribeUnfinished(operation string) string {
 	return "A git " + operation + " is unfinished in this working copy."
 }

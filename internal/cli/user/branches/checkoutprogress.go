@@ -15,6 +15,7 @@ func (t *Tracker) downloadWithProgress(ctx context.Context, source, target oid.I
 	}
 }
 
+// GetCache returns the clone's cache of LFS contents.
 func (t *Tracker) GetCache() lfscache.Cache {
 	return lfscache.Cache{WorkingCopy: t.repo, Server: t.server.Client, StartTransfer: t.reporter.StartTransfer}
 }

@@ -32,6 +32,7 @@ type LocalFile struct {
 	IsMissing, IsUnmerged bool
 }
 
+// LocalFiles has the changed files by key.
 type LocalFiles map[filekey.Key]LocalFile
 
 // Add includes an unchanged path.
@@ -41,6 +42,7 @@ func (l LocalFiles) Add(path string) {
 	}
 }
 
+// AddUncommitted adds the changes of the index and the working tree, which replace the entries of unpushed commits.
 func (l LocalFiles) AddUncommitted(ctx context.Context, repo *gitrepo.Repository) error {
 	changes, err := snapshot.ListChanges(ctx, repo)
 	for _, change := range changes {
@@ -54,12 +56,15 @@ func (l LocalFiles) AddUncommitted(ctx context.Context, repo *gitrepo.Repository
 	return err
 }
 
+// HasPath reports whether path has an entry, in any letter case.
 func (l LocalFiles) HasPath(path string) bool { return l[filekey.FromPath(path)].Path != "" }
 
+// GetChange returns ChangeNone for a path without an entry.
 func (l LocalFiles) GetChange(path string) Change {
 	return cmp.Or(l[filekey.FromPath(path)].Change, ChangeNone)
 }
 
+// ListPaths returns the paths in the order of their keys.
 func (l LocalFiles) ListPaths() []string {
 	paths := make([]string, 0, len(l))
 	for _, key := range slices.Sorted(maps.Keys(l)) {

@@ -78,7 +78,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		err = origin.StoreCredentials(ctx, credentials)
 	}
 	if errors.Is(err, remote.ErrNotStored) {
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "Your credential helper did not keep the token. " +
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Your credential helper did not keep the token. " +
 			"Add it there, or set " + remote.TokenVariable + "; otherwise Git asks for it each time."})
 	} else if err != nil {
 		return SetupResult{}, err
@@ -92,7 +92,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		}
 	}
 	if len(origin.ListTransferAgentOverrides()) > 0 {
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "This clone turns " + remote.TransferAgentKey + " off for this server, which must store every LFS object."})
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone turns " + remote.TransferAgentKey + " off for this server, which must store every LFS object."})
 	}
 	if err := configureClone(ctx, repo, origin, credentials.User); err != nil {
 		return SetupResult{}, err
@@ -263,7 +263,7 @@ func installLFS(ctx context.Context, git gitcli.Runner, skipsSmudge bool, report
 			message = "The Git LFS hooks were not installed, because all of your repositories share core.hooksPath.\n" +
 				"A stock push needs them. Install them there:  git lfs update"
 		}
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: message})
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: message})
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter no
 		return err
 	}
 	if !isInstalled {
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "This clone has its own Git hooks, so an edit that you save over a placeholder " +
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone has its own Git hooks, so an edit that you save over a placeholder " +
 			"and stage with Git may go undetected.\nTo change that, add this line to " + worktree.HookName + ":  git causal " + worktree.HookSubcommand})
 	}
 	if repo.Config.Get("core.splitindex") == "" {

@@ -41,11 +41,11 @@ func overrideForeignLFSURLs(ctx context.Context, repo *gitrepo.Repository, serve
 func warnAboutSecondRemote(origin *remote.Remote, remoteName string, isForeign bool, reporter notice.Reporter) {
 	switch {
 	case origin.HasSecondRemote() && origin.CanOverrideLFSURL():
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "Git LFS would send your token to any host, so this clone sets lfs.url, " +
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Git LFS would send your token to any host, so this clone sets lfs.url, " +
 			"and a push to any remote uploads its LFS objects to " + remoteName + ".\n" +
 			"To upload them to another remote:  git -c lfs.pushurl=LFS_URL lfs push --all REMOTE"})
 	case origin.HasSecondRemote() && isForeign:
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "Git LFS is configured for another server, as in .lfsconfig, so stock Git locks and " +
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Git LFS is configured for another server, as in .lfsconfig, so stock Git locks and " +
 			"uploads there. An override would also redirect this clone's second remote.\n" +
 			"Remove that URL from .lfsconfig on each branch, or remove the second remote and run:  git causal setup"})
 	}

@@ -31,6 +31,7 @@ func (o SubmitOptions) FormatCommand() string {
 }
 
 const (
+	// CommitCure is the advice for uncommitted changes.
 	CommitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
 	RetryCure  = "Try again:  "
 )

@@ -27,6 +27,7 @@ const (
 	ViewRefreshGrace = 20 * time.Millisecond
 )
 
+// FormatIDs applies FormatID to each of ids.
 func FormatIDs(ids []oid.ID) []string { return sliceutil.MapSlice(ids, FormatID) }
 
 // Connection is the API client of one command, with the replica that Git uses beside it.
@@ -100,12 +101,14 @@ func (c *Connection) UseReplica(replicaURL string) {
 	}
 }
 
+// NewPostFunc returns the function that sends Git requests to replicaURL through server.
 func NewPostFunc(server *client.Client, replicaURL string) gitrepo.PostFunc {
 	return func(ctx context.Context, service string, body io.Reader, consume func(io.Reader) error) error {
 		return server.PostGit(ctx, replicaURL, service, body, consume)
 	}
 }
 
+// GetBaseRevision returns repo.BaseRevision in the API's form.
 func GetBaseRevision(repo *gitrepo.Repository) string { return FormatID(repo.BaseRevision) }
 
 // FormatID returns the API's form of a revision or content, which is empty for zero.

@@ -78,6 +78,7 @@ func SelectDirectorySidecars(repo *gitrepo.Repository, changes []snapshot.Change
 	return func(path string) bool { return isSelected(path) || selected.HasPath(path) && !explicit.HasPath(path) }, nil
 }
 
+// MatchEveryPath is the path filter that excludes nothing.
 func MatchEveryPath(string) bool { return true }
 
 // markAncestors adds the directories above filePath, a relative path, to directories.

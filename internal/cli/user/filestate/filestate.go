@@ -183,6 +183,7 @@ func (c *Checker) AssessChanges(ctx context.Context) ([]FileReport, error) {
 	return c.AssessOnline(ctx, branch, files)
 }
 
+// AssessOnline reports files against the server's current state. It fails on a stale reply.
 func (c *Checker) AssessOnline(ctx context.Context, branch api.Branch, files changeset.LocalFiles) ([]FileReport, error) {
 	statuses, isStale, err := CheckFiles(ctx, c.server, c.reporter, branch, connection.GetBaseRevision(c.repo), files.ListPaths())
 	if err := connection.RequireCurrent(isStale, err); err != nil {

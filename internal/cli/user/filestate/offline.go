@@ -31,6 +31,7 @@ type Freshness struct {
 	AgeSeconds int64     `json:"age_seconds"`
 }
 
+// NewFreshness returns the age of a view that was last updated at updatedAt.
 func NewFreshness(updatedAt time.Time, isOffline bool) Freshness {
 	freshness := Freshness{IsOffline: isOffline, UpdatedAt: updatedAt}
 	if !updatedAt.IsZero() {
@@ -97,6 +98,7 @@ func isLockSuperseded(lock api.Lock, record api.Record, isViewNewer bool) bool {
 	return record.LockID != "" && (isViewNewer || record.LockedAt.After(lock.LockedAt))
 }
 
+// ConvertRecord returns the lock that record has.
 func ConvertRecord(record api.Record) api.Lock {
 	return api.Lock{
 		ID: record.LockID, Path: record.Path, LockedAt: record.LockedAt,

@@ -33,6 +33,7 @@ type TakenFile struct {
 	RetractedBy string `json:"retracted_by,omitempty"`
 }
 
+// NewPublishedFile returns the taken file for a link that a submit would publish.
 func NewPublishedFile(path string, link api.Link) TakenFile {
 	return TakenFile{
 		Path: path, Revision: link.Revision, Author: link.Author, Branch: link.Branch,

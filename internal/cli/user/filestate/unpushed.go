@@ -96,6 +96,7 @@ func (c *Checker) addBranchEdits(
 	return nil
 }
 
+// RefuseLockedEdits refuses the release of those locks that have an entry in edits.
 func RefuseLockedEdits(repo *gitrepo.Repository, locks []api.Lock, edits LockedEdits) error {
 	var refusals []*api.Refusal
 	for _, lock := range locks {

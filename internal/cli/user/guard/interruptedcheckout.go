@@ -49,6 +49,7 @@ func listUnchosenChanges(
 	}), err
 }
 
+// GetChangedPath returns change.Path.
 func GetChangedPath(change snapshot.Change) string { return change.Path }
 
 // MatchNamedFiles accepts the files that selectors name one by one, and those of a named directory that is not on disk.

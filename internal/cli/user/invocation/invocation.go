@@ -33,6 +33,7 @@ const (
 // CodeInterrupted is the code of a command that a signal ended.
 const CodeInterrupted api.Code = "interrupted"
 
+// GetExitCode returns the exit code for a refusal with code.
 func GetExitCode(code api.Code) int {
 	switch code {
 	case api.CodeInternal:
@@ -68,6 +69,7 @@ type Invocation struct {
 	ResultExitCode int
 }
 
+// RunFunc is the type of cobra.Command.RunE.
 type RunFunc = func(command *cobra.Command, arguments []string) error
 
 // InClone adapts an action that needs the current working copy.

@@ -25,6 +25,7 @@ type source struct{ Author, Branch string }
 // SourcePaths lists files by the source of their edits.
 type SourcePaths map[source][]string
 
+// Add appends filePath to the group of author and branch.
 func (p SourcePaths) Add(author, branch, filePath string) {
 	key := source{author, branch}
 	p[key] = append(p[key], filePath)
@@ -75,6 +76,7 @@ func GroupCarriedFiles(files []carry.File) SourcePaths {
 	return groups
 }
 
+// DescribeDropped returns the notice of carried files that were removed.
 func DescribeDropped(files []carry.File) []string {
 	return GroupCarriedFiles(files).Describe("Dropped from this branch, because you did not edit it:")
 }

@@ -64,10 +64,12 @@ func ReadCarries(ctx context.Context, repo *gitrepo.Repository, server *connecti
 	return local, err
 }
 
+// HasEdit reports whether the user has changed the carried file key, in a commit or on disk.
 func (l LocalCarries) HasEdit(key filekey.Key) bool {
 	return l.IsEdited[key] || l.Changes[key].Change == changeset.ChangeUncommitted
 }
 
+// IsInUse reports whether the user holds or has changed the carried file key.
 func (l LocalCarries) IsInUse(key filekey.Key) bool { return l.IsHeld[key] || l.HasEdit(key) }
 
 // IsOnlyCarried reports a file whose only local change is its carry.

@@ -16,10 +16,13 @@ import (
 const (
 	// EpochKey is the configuration key of the epoch in which the remote-tracking refs were last verified.
 	EpochKey = "causal.epoch"
-	// MaxListedCommits and MaxListedBranches bound a notice of missing work.
-	MaxListedCommits, MaxListedBranches = 3, 5
+	// MaxListedCommits bounds the commits in a notice of missing work.
+	MaxListedCommits = 3
+	// MaxListedBranches bounds its branches.
+	MaxListedBranches = 5
 )
 
+// IsEpochNew reports whether epoch differs from the one that config has recorded.
 func IsEpochNew(config gitcli.Config, epoch string) bool {
 	return epoch != cmp.Or(config.Get(EpochKey), api.FirstEpoch)
 }
@@ -42,5 +45,5 @@ func (r *Reconciler) reportLocksLostInRestore(lost map[string]api.Lock) {
 	} else {
 		lines = append(lines, "See which of your changes need a lock again:  git causal status")
 	}
-	r.reporter.Notify(notice.Notice{Kind: notice.NoticeMissing, Message: strings.Join(lines, "\n")})
+	r.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: strings.Join(lines, "\n")})
 }

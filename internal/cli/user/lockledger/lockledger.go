@@ -141,7 +141,7 @@ func notifyForced(reporter notice.Reporter, lock api.Lock, gone api.GoneLock) {
 	if gone.Reason != "" {
 		message += "\n  Reason: " + explain.FormatName(gone.Reason)
 	}
-	reporter.Notify(notice.Notice{Kind: notice.NoticeForced, Path: lock.Path, Message: message})
+	reporter.Notify(notice.Notice{Kind: notice.KindForced, Path: lock.Path, Message: message})
 }
 
 // Connect reconciles, and after a reconnection reports the edits that now conflict.
@@ -154,11 +154,12 @@ func (r *Reconciler) Connect(ctx context.Context) (Contact, error) {
 	return result, err
 }
 
+// ReportConflicts sends a notice for each local edit that can no longer land.
 func (r *Reconciler) ReportConflicts(ctx context.Context) error {
 	files, err := r.checker.AssessChanges(ctx)
 	for _, file := range files {
 		if file.IsUnpushableEdit() {
-			r.reporter.Notify(notice.Notice{Kind: notice.NoticeConflict, Path: file.Path, Message: file.RefuseUnpushableEdit().Message})
+			r.reporter.Notify(notice.Notice{Kind: notice.KindConflict, Path: file.Path, Message: file.RefuseUnpushableEdit().Message})
 		}
 	}
 	return err

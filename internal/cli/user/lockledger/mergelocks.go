@@ -25,6 +25,7 @@ type mergeLocks struct {
 	LockIDs   []string `json:"lock_ids"`
 }
 
+// GetMergeLocksPath returns the file that lists the locks of an unfinished merge.
 func GetMergeLocksPath(repo *gitrepo.Repository) string {
 	return filepath.Join(repo.GetGitDirectory(), mergeLocksName)
 }

@@ -88,6 +88,7 @@ func (r *Reconciler) findEditsSinceUnlock(ctx context.Context, ledger localstate
 	return edits, nil
 }
 
+// ListQueuedLocks returns the locks whose release the server has not confirmed.
 func ListQueuedLocks(ledger localstate.Ledger) []api.Lock {
 	var locks []api.Lock
 	for _, queued := range ledger.Releasing {
@@ -169,7 +170,7 @@ func (r *Reconciler) sendQueuedReleases(ctx context.Context, ledger localstate.L
 	released, err := r.SendReleases(ctx, unedited)
 	for _, lock := range released {
 		message := "Released " + explain.FormatName(lock.Path) + ", which you unlocked offline."
-		r.reporter.Notify(notice.Notice{Kind: notice.NoticeReleased, Path: lock.Path, Message: message})
+		r.reporter.Notify(notice.Notice{Kind: notice.KindReleased, Path: lock.Path, Message: message})
 	}
 	return err
 }
@@ -184,7 +185,7 @@ func cancelReleases(store *localstate.Store, reporter notice.Reporter, locks []a
 	for _, lock := range locks {
 		name := explain.FormatName(lock.Path)
 		message := "The queued release of " + name + " was canceled, because " + reason + "."
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Path: lock.Path, Message: message})
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Path: lock.Path, Message: message})
 	}
 	return store.UpdateLedger(func(ledger *localstate.Ledger) {
 		for _, lock := range locks {

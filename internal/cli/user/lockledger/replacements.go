@@ -26,7 +26,7 @@ func reportReplacements(repo *gitrepo.Repository, reporter notice.Reporter, repl
 		if replacement.FileCount > 1 {
 			files = fmt.Sprintf("%d files, such as %s,", replacement.FileCount, files)
 		}
-		reporter.Notify(notice.Notice{Kind: notice.NoticeReplaced, Path: path, Message: fmt.Sprintf(
+		reporter.Notify(notice.Notice{Kind: notice.KindReplaced, Path: path, Message: fmt.Sprintf(
 			"%s has replaced your unlanded edit of %s from branch %s, in merge %.12s on branch %s. Your commits are unchanged.\n"+
 				"List the versions:  git causal log %s",
 			replacement.ReplacedBy, files, replacement.SourceBranch, replacement.Revision, replacement.Branch,

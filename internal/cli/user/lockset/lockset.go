@@ -60,6 +60,7 @@ func SelectsLock(repo *gitrepo.Repository, matcher pathspec.Matcher, lockPath st
 	})
 }
 
+// GetLockPath returns lock.Path.
 func GetLockPath(lock api.Lock) string { return lock.Path }
 
 // FindCoveringLock returns the lock in locks that covers the file at path.
@@ -76,4 +77,5 @@ func HasUncommittedChange(l changeset.LocalFiles, lock api.Lock) bool {
 	return slices.ContainsFunc(ListLockedPaths(lock), func(path string) bool { return l.GetChange(path) == changeset.ChangeUncommitted })
 }
 
+// CompareLocks orders locks by path.
 func CompareLocks(left, right api.Lock) int { return cmp.Compare(left.Path, right.Path) }

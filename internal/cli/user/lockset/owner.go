@@ -64,6 +64,7 @@ func IsRefusedAsHeldElsewhere(server *connection.Connection, err error) bool {
 	return slices.ContainsFunc(files, func(file *api.Refusal) bool { return IsHeldElsewhere(server, file.Lock) })
 }
 
+// FormatMoveRemedy is the advice for locks that another working copy of the user holds.
 func FormatMoveRemedy(paths []string) string {
 	return "If none is edited there, move them all here:  git causal lock --move " + explain.QuotePaths(paths...)
 }

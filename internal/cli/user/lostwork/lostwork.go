@@ -63,6 +63,7 @@ func (w *MissingWork) ListCommits(isOwn bool) []history.CommitSummary {
 	return slices.DeleteFunc(SelectNonMerges(w.Commits), func(commit history.CommitSummary) bool { return w.IsOwn[commit.ID] != isOwn })
 }
 
+// SelectNonMerges returns those of commits that have at most one parent.
 func SelectNonMerges(commits []history.CommitSummary) []history.CommitSummary {
 	return slices.DeleteFunc(slices.Clone(commits), func(commit history.CommitSummary) bool { return len(commit.Parents) > 1 })
 }
@@ -106,14 +107,14 @@ func (d *Detector) ReportMissingWork(ctx context.Context) {
 // NotifyMissingWork reports missing, or else the lost entries of the push record.
 func (d *Detector) NotifyMissingWork(missing []MissingWork) {
 	if len(missing) > 0 {
-		d.reporter.Notify(notice.Notice{Kind: notice.NoticeMissing, Message: DescribeMissingWork(missing)})
+		d.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: DescribeMissingWork(missing)})
 		return
 	}
 	if epoch := d.server.Remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
 		return
 	}
 	if record, _ := d.store.ReadPushRecord(); record.CountLostManualSteps() > 0 { // Resend reports a corrupt record.
-		d.reporter.Notify(notice.Notice{Kind: notice.NoticeMissing, Message: fmt.Sprintf("The server was restored to an earlier state. "+
+		d.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: fmt.Sprintf("The server was restored to an earlier state. "+
 			"Your tags, forced pushes, deletions and retracts that it lost: %d\nList their commands:  git causal resend", record.CountLostManualSteps())})
 	}
 }
@@ -258,6 +259,7 @@ func (d *Detector) ArchiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID
 	return err
 }
 
+// DescribeMissingWork says why the server lacks missing, and how to send it again.
 func DescribeMissingWork(missing []MissingWork) string {
 	var lines []string
 	if slices.ContainsFunc(missing, func(work MissingWork) bool { return work.Kind == history.KeptLost }) {
@@ -297,6 +299,7 @@ func (w *MissingWork) describe() []string {
 	return lines
 }
 
+// FormatAuthors lists the distinct authors of commits, up to a limit.
 func FormatAuthors(commits []history.CommitSummary) string {
 	isAuthor := map[string]bool{}
 	for _, commit := range commits {

@@ -89,6 +89,7 @@ type commitGraph struct {
 	Err           error
 }
 
+// NewCommitGraph returns a graph in which a commit that the clone lacks has no merge base.
 func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *commitGraph {
 	return &commitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
 		if absent, err := repo.ListMissingCommits(ctx, left, right); err != nil || len(absent) > 0 {

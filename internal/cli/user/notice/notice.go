@@ -20,34 +20,35 @@ type Reporter interface {
 	GetTerminal() io.Writer
 }
 
-// NoticeKind classifies a Notice.
-type NoticeKind string
+// Kind classifies a Notice.
+type Kind string
 
 // Kinds of a Notice.
 const (
-	// NoticeForced means that an admin released one of the user's locks.
-	NoticeForced NoticeKind = "forced"
-	// NoticeConflict means that a local edit can no longer land.
-	NoticeConflict NoticeKind = "conflict"
-	// NoticeReplaced means that another user's merge has discarded an unlanded edit of the user.
-	NoticeReplaced NoticeKind = "replaced"
-	// NoticeReleased means that a release queued offline was confirmed.
-	NoticeReleased NoticeKind = "released"
-	// NoticeMissing means that a majority lacks commits or locks which the server had reported as saved.
-	NoticeMissing NoticeKind = "missing"
-	// NoticeInfo is anything else, such as a message from the server.
-	NoticeInfo NoticeKind = "info"
+	// KindForced means that an admin released one of the user's locks.
+	KindForced Kind = "forced"
+	// KindConflict means that a local edit can no longer land.
+	KindConflict Kind = "conflict"
+	// KindReplaced means that another user's merge has discarded an unlanded edit of the user.
+	KindReplaced Kind = "replaced"
+	// KindReleased means that a release queued offline was confirmed.
+	KindReleased Kind = "released"
+	// KindMissing means that a majority lacks commits or locks which the server had reported as saved.
+	KindMissing Kind = "missing"
+	// KindInfo is anything else, such as a message from the server.
+	KindInfo Kind = "info"
 )
 
 // Notice is an event beside a command's result.
 type Notice struct {
-	Kind    NoticeKind `json:"kind"`
-	Path    string     `json:"path,omitempty"`
-	Message string     `json:"message"`
+	Kind    Kind   `json:"kind"`
+	Path    string `json:"path,omitempty"`
+	Message string `json:"message"`
 }
 
+// NotifyInfo reports lines as one notice, unless they are empty.
 func NotifyInfo(reporter Reporter, lines ...string) {
 	if message := strings.Join(lines, "\n"); message != "" {
-		reporter.Notify(Notice{Kind: NoticeInfo, Message: message})
+		reporter.Notify(Notice{Kind: KindInfo, Message: message})
 	}
 }

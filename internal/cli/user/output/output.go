@@ -52,14 +52,15 @@ type Printer struct {
 	mutex sync.Mutex
 	// notices are those that no JSON object has included yet.
 	notices      []notice.Notice
-	countsByKind map[notice.NoticeKind]int
+	countsByKind map[notice.Kind]int
 }
 
+// NewPrinter returns a printer in text mode, for the user's shell.
 func NewPrinter(stdout, stderr io.Writer) *Printer {
 	file, isFile := stderr.(*os.File)
 	return &Printer{
 		Stdout: stdout, stderr: stderr, isTerminal: isFile && term.IsTerminal(int(file.Fd())),
-		dialect: shell.SelectDialect(os.Getenv(shell.Variable), runtime.GOOS), countsByKind: map[notice.NoticeKind]int{},
+		dialect: shell.SelectDialect(os.Getenv(shell.Variable), runtime.GOOS), countsByKind: map[notice.Kind]int{},
 	}
 }
 
@@ -68,6 +69,7 @@ func (p *Printer) renderAdvice(text string) string {
 	return shell.RenderAdvice(abbreviateCommands(text), p.dialect)
 }
 
+// Notify prints notice, or keeps it for the next JSON object.
 func (p *Printer) Notify(notice notice.Notice) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -91,9 +93,9 @@ func (p *Printer) printMessage(message string) {
 func (p *Printer) printOmittedNotices() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	subjects := map[notice.NoticeKind]string{
-		notice.NoticeForced: "More locks that were forced", notice.NoticeConflict: "More edits that cannot land",
-		notice.NoticeReleased: "More files that were released",
+	subjects := map[notice.Kind]string{
+		notice.KindForced: "More locks that were forced", notice.KindConflict: "More edits that cannot land",
+		notice.KindReleased: "More files that were released",
 	}
 	for _, kind := range slices.Sorted(maps.Keys(p.countsByKind)) {
 		if omittedCount := p.countsByKind[kind] - maxFileNotices; omittedCount > 0 {
@@ -103,6 +105,7 @@ func (p *Printer) printOmittedNotices() {
 	clear(p.countsByKind)
 }
 
+// GetTerminal returns standard error if it is a terminal, or else nil.
 func (p *Printer) GetTerminal() io.Writer {
 	if !p.isTerminal {
 		return nil
@@ -118,6 +121,7 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// StartTransfer shows a percentage on a terminal, after progressInterval.
 func (p *Printer) StartTransfer(label string, totalSize int64) (counter io.Writer, finish func()) {
 	if !p.isTerminal || totalSize == 0 {
 		return io.Discard, func() {}
@@ -142,6 +146,7 @@ func (p *Printer) StartTransfer(label string, totalSize int64) (counter io.Write
 	}
 }
 
+// StartSpinner shows a spinner on a terminal, from minSpinnerFiles files on.
 func (p *Printer) StartSpinner(label string, fileCount int) (finish func()) {
 	if !p.isTerminal || fileCount < minSpinnerFiles {
 		return func() {}
@@ -172,6 +177,7 @@ func (p *Printer) printJSON(value any) error {
 	return err
 }
 
+// PrintRefusal prints refusal as JSON, or as text on standard error.
 func (p *Printer) PrintRefusal(refusal *api.Refusal) {
 	if !p.IsJSON || p.printJSON(refusal) != nil {
 		p.printOmittedNotices()
@@ -179,6 +185,7 @@ func (p *Printer) PrintRefusal(refusal *api.Refusal) {
 	}
 }
 
+// PrintResult prints result as JSON, or as the text that render writes.
 func PrintResult[Result any](p *Printer, result Result, render func(*TextWriter, Result)) error {
 	if p.IsJSON {
 		return p.printJSON(result)
@@ -208,6 +215,7 @@ func (w *TextWriter) Printf(format string, arguments ...any) {
 	fmt.Fprintf(w.table, format+"\n", arguments...)
 }
 
+// PrintLines writes each of lines as Printf does.
 func (w *TextWriter) PrintLines(lines []string) {
 	for _, line := range lines {
 		w.Printf("%s", line)
@@ -225,6 +233,7 @@ func (w *TextWriter) PrintPaths(label string, paths []string) {
 	}
 }
 
+// PrintLocks is PrintPaths for the paths of locks.
 func (w *TextWriter) PrintLocks(label string, locks []api.Lock) {
 	paths := make([]string, len(locks))
 	for index, lock := range locks {

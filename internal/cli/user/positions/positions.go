@@ -81,6 +81,7 @@ func PreviewPush(ctx context.Context, repo *gitrepo.Repository, server *connecti
 	return reply, err
 }
 
+// BuildPositionsRequest encodes query, with a draft of each of its commits that the server lacks.
 func BuildPositionsRequest(
 	ctx context.Context, repo *gitrepo.Repository, query PositionQuery, oldTip oid.ID,
 ) (api.PositionsRequest, error) {
@@ -115,6 +116,7 @@ func DescribeDrafts(ctx context.Context, repo *gitrepo.Repository, query Positio
 	return sliceutil.MapSlice(drafts, EncodeDraft), nil
 }
 
+// EncodeDraft returns the API's form of draft.
 func EncodeDraft(draft snapshot.Draft) api.Draft {
 	return api.Draft{
 		ID: draft.ID.String(), Parents: connection.FormatIDs(draft.Parents), Message: draft.Message, BaseParent: draft.BaseParent,

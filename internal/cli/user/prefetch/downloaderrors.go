@@ -45,7 +45,7 @@ func ReportPlaceholders(ctx context.Context, repo *gitrepo.Repository, reporter 
 	placeholders, err := snapshot.ListPlaceholders(ctx, repo)
 	if len(placeholders) > 0 {
 		paths := slices.Sorted(slices.Values(sliceutil.MapSlice(placeholders, func(file lfsfiles.PointerFile) string { return file.Path })))
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: fmt.Sprintf(
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: fmt.Sprintf(
 			"These files are placeholders, because their content was not downloaded: %s\nGet it:  git causal download", refusal.SummarizePaths(paths))})
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// AddDirectories adds the directories of the path arguments to the sparse checkout.
 func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []string) error {
 	if len(arguments) == 0 {
 		return nil
@@ -39,8 +40,8 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 	return refusal.ExplainError(checkout.CheckOutDirectories(ctx, repo, directories))
 }
 
-// PrefetchContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
-func PrefetchContents(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, fetchedTips map[string]oid.ID) {
+// DownloadContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
+func DownloadContents(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, fetchedTips map[string]oid.ID) {
 	if !gittransfer.IsBlobless(repo) || repo.Head.IsZero() || checkout.IsCheckoutUnfinished(ctx, repo) {
 		return
 	}

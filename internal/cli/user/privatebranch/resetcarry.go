@@ -93,6 +93,7 @@ func UndoSoftResetOfCarry(ctx context.Context, repo *gitrepo.Repository) error {
 	return nil
 }
 
+// GetCarriedPath returns file.Path.
 func GetCarriedPath(file carry.File) string { return file.Path }
 
 // readLastCarry returns the carry on the private branch, whichever local branch it was made for, or nil.

@@ -49,9 +49,10 @@ func resolveSubmit(branch string, commit oid.ID, oldTip string, report remote.Pu
 	return update
 }
 
+// ReportRecordFailure sends a notice if err, a failure to record an accepted push, is not nil.
 func ReportRecordFailure(reporter notice.Reporter, err error) {
 	if err != nil {
-		reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "The server accepted this, but the clone could not record it " +
+		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "The server accepted this, but the clone could not record it " +
 			"for git causal resend: " + err.Error()})
 	}
 }

@@ -12,6 +12,7 @@ func GetOwnAttributesPath(filePath string) string {
 	return path.Join(path.Dir(filePath), gitattr.FileName)
 }
 
+// FormatAttributesAdvice asks the user to append line to the file attributesPath.
 func FormatAttributesAdvice(attributesPath, line string) string {
 	return "Add this line at the end of " + explain.FormatName(attributesPath) + ":  " + explain.FormatName(line)
 }

@@ -25,6 +25,7 @@ func IsRefusedOnlyAs(err error, codes ...api.Code) bool {
 	return len(files) > 0 && !slices.ContainsFunc(files, func(file *api.Refusal) bool { return !slices.Contains(codes, file.Code) })
 }
 
+// ListRefusedPaths returns the paths of the files that the refusal err names.
 func ListRefusedPaths(err error) []string {
 	var paths []string
 	for _, file := range ListRefusedFiles(err) {

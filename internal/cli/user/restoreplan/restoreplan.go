@@ -62,12 +62,15 @@ type restoredAsset struct {
 	isMoveSource bool
 }
 
+// RestorePlan has the assets that a restore changes.
 type RestorePlan []restoredAsset
 
+// ListPaths returns the current path of each asset.
 func (p RestorePlan) ListPaths() []string {
 	return sliceutil.MapSlice(p, func(asset restoredAsset) string { return asset.Path })
 }
 
+// ListVersions returns the version of each asset, followed by those of its sidecars.
 func (p RestorePlan) ListVersions() (versions []restoredVersion) {
 	for _, asset := range p {
 		versions = append(append(versions, asset.restoredVersion), asset.sidecars...)
@@ -445,6 +448,7 @@ type RestoreOptions struct {
 	KeepBoth bool
 }
 
+// FormatCommand returns the command line that has these options.
 func (o RestoreOptions) FormatCommand() string {
 	command := explain.FormatRestoreCommand(o.Revision, o.Paths...)
 	if o.Destination != "" {

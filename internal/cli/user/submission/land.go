@@ -104,6 +104,7 @@ func isMergeConflict(err error) bool {
 	return isConflict && len(conflict.StalePaths) == 0
 }
 
+// IsRefusedEdit reports a refusal of a push for a missing lock or a missing head.
 func IsRefusedEdit(err error) bool {
 	return slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, api.GetCode(err))
 }

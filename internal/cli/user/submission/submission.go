@@ -70,6 +70,7 @@ type Submission struct {
 	isInseparable bool
 }
 
+// PlanSubmission decides which of the carries in local a submit with options publishes.
 func PlanSubmission(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, local localcarry.LocalCarries, options commandline.SubmitOptions) (Submission, error) {
 	result := Submission{Local: local, Commit: local.Tip}
 	if len(local.Files) == 0 {
@@ -223,6 +224,7 @@ func (u Submission) DescribeCarries() []string {
 		linksource.DescribeDropped(dropped))
 }
 
+// DescribeWithheld returns the notice of carried files that a submit does not publish.
 func DescribeWithheld(files []carry.File) []string {
 	lines := linksource.GroupCarriedFiles(files).Describe("Not published, because you have not submitted an edit of it:")
 	if len(lines) == 0 {

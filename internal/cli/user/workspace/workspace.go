@@ -39,6 +39,7 @@ func Open(ctx context.Context, directory string, reporter notice.Reporter) (*Wor
 	return OpenAs(ctx, directory, remote.Credentials{}, reporter)
 }
 
+// OpenAs is Open with credentials that take precedence over the stored ones.
 func OpenAs(ctx context.Context, directory string, given remote.Credentials, reporter notice.Reporter) (*Workspace, error) {
 	repo, origin, err := OpenClone(ctx, directory)
 	if err != nil {
@@ -81,6 +82,7 @@ func FindCredentialsAndBase(ctx context.Context, repo *gitrepo.Repository, origi
 	return credentials, base, err
 }
 
+// OpenClone opens the repository that contains directory, and its remote. It needs no credentials.
 func OpenClone(ctx context.Context, directory string) (*gitrepo.Repository, *remote.Remote, error) {
 	repo, err := gitrepo.Open(ctx, directory)
 	if errors.Is(err, gitrepo.ErrNoWorkingCopy) {
@@ -113,6 +115,7 @@ func OpenClone(ctx context.Context, directory string) (*gitrepo.Repository, *rem
 	return repo, origin, err
 }
 
+// ExplainMissingCredentials turns remote.ErrNoCredentials into a refusal, and returns any other error unchanged.
 func ExplainMissingCredentials(err error) error {
 	if !errors.Is(err, remote.ErrNoCredentials) {
 		return err

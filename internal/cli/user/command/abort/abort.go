@@ -19,8 +19,8 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
-// AbortResult is the result of Abort.
-type AbortResult struct {
+// Result is the result of Abort.
+type Result struct {
 	// Operation is the canceled Git subcommand, or empty if none was unfinished.
 	Operation string `json:"operation,omitempty"`
 	// StashedPaths were edited on top of a version that only the operation had. Stash has those edits.
@@ -33,8 +33,8 @@ type AbortResult struct {
 }
 
 // Abort cancels the unfinished Git operation, and keeps the uncommitted edits. It needs no server.
-func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) (AbortResult, error) {
-	result := AbortResult{Operation: checkout.GetAbortableOperation(repo)}
+func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) (Result, error) {
+	result := Result{Operation: checkout.GetAbortableOperation(repo)}
 	if result.Operation == "" {
 		return result, nil
 	}
@@ -68,7 +68,7 @@ func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Con
 }
 
 // releaseMergeLocks releases locks after their merge was canceled, except those of edited files. Offline it queues the releases.
-func releaseMergeLocks(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, locks []api.Lock, result *AbortResult) error {
+func releaseMergeLocks(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, locks []api.Lock, result *Result) error {
 	if len(locks) == 0 {
 		return nil
 	}

@@ -10,18 +10,19 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "abort",
 		Short: "Cancel an unfinished merge, rebase, cherry-pick or revert, and keep your uncommitted edits",
 		Args:  cobra.NoArgs,
-		RunE: invocation.WithResult(a, renderAbort, func(ctx context.Context, clone *workspace.Workspace, _ []string) (AbortResult, error) {
+		RunE: invocation.WithResult(a, renderAbort, func(ctx context.Context, clone *workspace.Workspace, _ []string) (Result, error) {
 			return Abort(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter)
 		}),
 	}
 }
 
-func renderAbort(w *output.TextWriter, result AbortResult) {
+func renderAbort(w *output.TextWriter, result Result) {
 	if result.Operation == "" {
 		w.Printf("No merge, rebase, cherry-pick or revert is unfinished.")
 		return

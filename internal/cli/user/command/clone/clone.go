@@ -34,8 +34,8 @@ const MaxDefaultCheckout = 10_000
 // a fetch or a push grows with the remote-tracking refs, by about a second for 12,000.
 const MaxClonedBranches = 500
 
-// CloneOptions are the arguments of Clone.
-type CloneOptions struct {
+// Options are the arguments of Clone.
+type Options struct {
 	clonesetup.SetupOptions
 	URL string
 	// Destination defaults to the repository's name.
@@ -52,7 +52,7 @@ type CloneOptions struct {
 
 // Clone makes a partial, sparse clone and sets it up. It resumes a clone of the
 // same URL whose checkout is unfinished.
-func Clone(ctx context.Context, options CloneOptions, reporter notice.Reporter) (clonesetup.SetupResult, error) {
+func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clonesetup.SetupResult, error) {
 	var git gitcli.Runner
 	config, err := git.ReadConfig(ctx)
 	if err != nil {
@@ -118,7 +118,7 @@ func Clone(ctx context.Context, options CloneOptions, reporter notice.Reporter) 
 		return result, err
 	}
 	clonesetup.RecordIndex(ctx, clone.Repo, clone.Reporter)
-	prefetch.PrefetchContents(ctx, clone.Repo, clone.Server, clone.Reporter, nil)
+	prefetch.DownloadContents(ctx, clone.Repo, clone.Server, clone.Reporter, nil)
 	return result, nil
 }
 
@@ -151,7 +151,7 @@ func cloneHistory(
 	if err := source.CloneBranch(ctx, destination, remote.FollowedRefspec); err != nil {
 		return err
 	}
-	reporter.Notify(notice.Notice{Kind: notice.NoticeInfo, Message: "This clone follows only the branches that you use.\n" +
+	reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone follows only the branches that you use.\n" +
 		"Get another:  git fetch origin BRANCH"})
 	return nil
 }
@@ -179,7 +179,7 @@ func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 }
 
 // checkOutDirectories returns the top-level directories that it left out.
-func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, options CloneOptions) ([]string, error) {
+func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, options Options) ([]string, error) {
 	if repo.Head.IsZero() {
 		return nil, nil
 	}

@@ -10,8 +10,9 @@ import (
 	"causal.example/causal/internal/cli/user/output"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options CloneOptions
+	var options Options
 	command := &cobra.Command{
 		Use:   "clone URL [DESTINATION]",
 		Short: "Get a working copy with only the directories that you need",

@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	download := func(ctx context.Context, clone *workspace.Workspace, directories []string) (lfscache.DownloadResult, error) {
 		return Download(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, directories)

@@ -10,18 +10,19 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "edit PATH...",
 		Short: "Make files writable without locking them, as when you are offline",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: invocation.WithResult(a, renderEdit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (EditResult, error) {
+		RunE: invocation.WithResult(a, renderEdit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			return Edit(ctx, clone.Repo, clone.Server, clone.Store, paths)
 		}),
 	}
 }
 
-func renderEdit(w *output.TextWriter, result EditResult) {
+func renderEdit(w *output.TextWriter, result Result) {
 	w.PrintPaths("Made writable", result.Paths)
 	if len(result.UnlockedPaths) == 0 {
 		return

@@ -15,8 +15,8 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
-// EditResult is the result of Edit.
-type EditResult struct {
+// Result is the result of Edit.
+type Result struct {
 	// Paths are the files that are now writable.
 	Paths []string `json:"paths"`
 	// UnlockedPaths are those of Paths whose lock the working copy does not hold, as far as the clone knows.
@@ -24,8 +24,8 @@ type EditResult struct {
 }
 
 // Edit makes files writable without locking them. It needs no server.
-func Edit(_ context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, arguments []string) (EditResult, error) {
-	result := EditResult{Paths: []string{}}
+func Edit(_ context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, arguments []string) (Result, error) {
+	result := Result{Paths: []string{}}
 	request, err := locking.BuildLockRequest(repo, arguments)
 	if err != nil {
 		return result, err

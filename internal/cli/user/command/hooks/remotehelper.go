@@ -139,7 +139,7 @@ func prefetchAfterTransfer(
 		return
 	}
 	clone.Server.UseReplica(replicaURL)
-	prefetch.PrefetchContents(ctx, clone.Repo, clone.Server, clone.Reporter, fetchedTips)
+	prefetch.DownloadContents(ctx, clone.Repo, clone.Server, clone.Reporter, fetchedTips)
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.

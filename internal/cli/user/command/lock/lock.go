@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options commandline.LockOptions
 	var includesRelated, omitsRelated bool

@@ -19,8 +19,9 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options LocksOptions
+	var options Options
 	var isWatching bool
 	var renderer locksRenderer
 	command := &cobra.Command{

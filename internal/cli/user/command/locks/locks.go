@@ -47,8 +47,8 @@ func newLister(repo *gitrepo.Repository, server *connection.Connection, store *l
 // watchIdleTimeout ends a watch that has missed several of the server's keep-alives.
 const watchIdleTimeout = 6 * time.Second
 
-// LocksOptions select the locks that ListLocks and WatchLocks show.
-type LocksOptions struct {
+// Options select the locks that ListLocks and WatchLocks show.
+type Options struct {
 	Paths []string
 	// Scope defaults to that of the current branch.
 	Scope    string
@@ -56,7 +56,7 @@ type LocksOptions struct {
 }
 
 // ListLocks refreshes the view if it can, and returns its live locks.
-func (l *lister) ListLocks(ctx context.Context, options LocksOptions) (lockledger.LocksResult, error) {
+func (l *lister) ListLocks(ctx context.Context, options Options) (lockledger.LocksResult, error) {
 	matcher, err := selection.ParseFilter(l.repo, options.Paths)
 	if err != nil {
 		return lockledger.LocksResult{}, err
@@ -107,7 +107,7 @@ func listRecordedLocks(v filestate.LocalView) map[filekey.Key]api.Lock {
 }
 
 // WatchLocks reports the view and its changes until ctx ends. It may call report concurrently.
-func (l *lister) WatchLocks(ctx context.Context, options LocksOptions, report func(lockledger.WatchEvent) error) error {
+func (l *lister) WatchLocks(ctx context.Context, options Options, report func(lockledger.WatchEvent) error) error {
 	wasOffline := false
 	for {
 		view, err := l.ListLocks(ctx, options)
@@ -127,7 +127,7 @@ func (l *lister) WatchLocks(ctx context.Context, options LocksOptions, report fu
 }
 
 // followFeed returns when the stream ends or the view must be listed again.
-func (l *lister) followFeed(ctx context.Context, view lockledger.LocksResult, options LocksOptions, report func(lockledger.WatchEvent) error) error {
+func (l *lister) followFeed(ctx context.Context, view lockledger.LocksResult, options Options, report func(lockledger.WatchEvent) error) error {
 	matcher, err := selection.ParseFilter(l.repo, options.Paths)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var scope string
 	command := &cobra.Command{
@@ -29,6 +30,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return command
 }
 
+// RenderChain prints a file's holder and links.
 func RenderChain(w *output.TextWriter, result ChainResult) {
 	w.Printf("%s in scope %s", result.Path, result.Scope)
 	if result.IsOffline {

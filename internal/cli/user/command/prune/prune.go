@@ -24,6 +24,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	prune := func(ctx context.Context, clone *workspace.Workspace, _ []string) (lfscache.PruneResult, error) {
 		return Prune(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter)

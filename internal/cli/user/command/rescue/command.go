@@ -14,11 +14,12 @@ import (
 	"causal.example/causal/internal/git/filekey"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "rescue [PATH...]",
 		Short: "Save edits that can no longer land, and make the branch pushable",
-		RunE: invocation.WithResult(a, renderRescue, func(ctx context.Context, clone *workspace.Workspace, paths []string) (RescueResult, error) {
+		RunE: invocation.WithResult(a, renderRescue, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			return newRescuer(clone.Repo, clone.Server, clone.Store, clone.Reporter).Rescue(ctx, paths)
 		}),
 	}
@@ -27,7 +28,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 // maxDescribedRescueCount is the number of rescued files up to which each is described.
 const maxDescribedRescueCount = 5
 
-func renderRescue(w *output.TextWriter, result RescueResult) {
+func renderRescue(w *output.TextWriter, result Result) {
 	if len(result.Files) == 0 {
 		w.Printf("Nothing to rescue: none of your edits conflicts.")
 		return
@@ -57,7 +58,7 @@ func renderRescue(w *output.TextWriter, result RescueResult) {
 	}
 }
 
-func renderRescuedFiles(w *output.TextWriter, result RescueResult) {
+func renderRescuedFiles(w *output.TextWriter, result Result) {
 	for _, file := range result.Files {
 		w.Printf("%s", file.Path)
 		w.Printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
@@ -67,7 +68,7 @@ func renderRescuedFiles(w *output.TextWriter, result RescueResult) {
 	}
 }
 
-func renderRescueSummary(w *output.TextWriter, result RescueResult) {
+func renderRescueSummary(w *output.TextWriter, result Result) {
 	var paths, sources []string
 	for _, file := range result.Files {
 		paths = append(paths, file.Path)
@@ -83,7 +84,7 @@ func renderRescueSummary(w *output.TextWriter, result RescueResult) {
 }
 
 // listRescuedPaths omits the sidecars of the selected files, which go with those.
-func listRescuedPaths(result RescueResult, isSelected func(RescuedFile) bool) []string {
+func listRescuedPaths(result Result, isSelected func(RescuedFile) bool) []string {
 	var paths []string
 	isListed := map[filekey.Key]bool{}
 	for _, file := range result.Files {

@@ -41,7 +41,7 @@ type conflictRescue struct {
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
 // committing. The user's unfinished operation, and what it has resolved so far, stay intact.
 func (r *rescuer) rescueInPlace(
-	ctx context.Context, branch api.Branch, selected changeset.LocalFiles, result *RescueResult,
+	ctx context.Context, branch api.Branch, selected changeset.LocalFiles, result *Result,
 ) error {
 	plan, err := planUnfinishedOperation(ctx, r.repo, r.server, branch.Scope)
 	if err != nil {
@@ -127,7 +127,7 @@ func (r *rescuer) rescueInPlace(
 // copyOperationHeads returns the first commit of a rescue branch: a copy of HEAD, with the branch's tip from before an
 // unfinished rebase as a second parent. The index can lack versions of that tip, as after the user has staged one
 // side of a conflict, and only the reflog would have them once the rebase ends.
-func copyOperationHeads(ctx context.Context, repo *gitrepo.Repository, result *RescueResult) (oid.ID, error) {
+func copyOperationHeads(ctx context.Context, repo *gitrepo.Repository, result *Result) (oid.ID, error) {
 	head, err := annotateCommits(ctx, repo, repo.Head)
 	_, originalHead := checkout.ReadRebase(repo)
 	if err != nil || originalHead.IsZero() {

@@ -69,8 +69,8 @@ func newRescuer(repo *gitrepo.Repository, server *connection.Connection, store *
 
 const rescueSubject = "Save edits that could not land"
 
-// RescueResult is the result of Rescue. Files is empty if nothing needed saving.
-type RescueResult struct {
+// Result is the result of Rescue. Files is empty if nothing needed saving.
+type Result struct {
 	// Branch and Revision hold the user's versions. The branch is the trunk of a
 	// scope with the same name.
 	Branch   string        `json:"branch,omitempty"`
@@ -98,8 +98,8 @@ type RescuedFile struct {
 // changes that cannot land and those of the files that arguments name. It never decides between two pushed edits.
 //
 // The changes are committed first and pushed second. Only then are they removed.
-func (r *rescuer) Rescue(ctx context.Context, arguments []string) (RescueResult, error) {
-	result := RescueResult{Files: []RescuedFile{}}
+func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error) {
+	result := Result{Files: []RescuedFile{}}
 	unmerged, err := snapshot.ListUnmerged(ctx, r.repo)
 	if err != nil {
 		return result, err
@@ -136,7 +136,7 @@ func (r *rescuer) Rescue(ctx context.Context, arguments []string) (RescueResult,
 }
 
 // describeRescued completes result.Files, which have only their paths.
-func (r *rescuer) describeRescued(ctx context.Context, branch api.Branch, result *RescueResult) error {
+func (r *rescuer) describeRescued(ctx context.Context, branch api.Branch, result *Result) error {
 	saved, err := oid.Parse(result.Revision)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (r *rescuer) describeRescued(ctx context.Context, branch api.Branch, result
 	return nil
 }
 
-func (r *RescueResult) addFiles(paths []string) {
+func (r *Result) addFiles(paths []string) {
 	for _, path := range paths {
 		r.Files = append(r.Files, RescuedFile{Path: path})
 	}
@@ -269,7 +269,7 @@ func commitRescuedFiles(
 // rescueByRewriting saves a copy of HEAD with the uncommitted changes that it takes, and then moves
 // to the rebuilt branch. The copy depends only on those, so a repeated attempt reuses the rescue branch.
 func (r *rescuer) rescueByRewriting(
-	ctx context.Context, branch api.Branch, selection rescueSelection, result *RescueResult,
+	ctx context.Context, branch api.Branch, selection rescueSelection, result *Result,
 ) error {
 	planner, err := r.newRescuePlanner(ctx, branch, selection.matcher)
 	if err != nil {
@@ -393,7 +393,7 @@ func annotateCommits(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) 
 }
 
 // pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
-func (r *rescuer) pushRescueBranch(ctx context.Context, saved oid.ID, result *RescueResult) error {
+func (r *rescuer) pushRescueBranch(ctx context.Context, saved oid.ID, result *Result) error {
 	commit, err := r.repo.ReadCommit(saved)
 	if err != nil {
 		return err

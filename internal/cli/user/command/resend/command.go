@@ -10,8 +10,9 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options ResendOptions
+	var options Options
 	command := &cobra.Command{
 		Use:   "resend [--all | --discard]",
 		Short: "Repeat your pushes that the server has lost",
@@ -26,7 +27,7 @@ The original commits stay in this clone, under refs/causal/archived/.`,
 		RunE: invocation.WithResult(
 			a,
 			renderResend,
-			func(ctx context.Context, clone *workspace.Workspace, _ []string) (ResendResult, error) {
+			func(ctx context.Context, clone *workspace.Workspace, _ []string) (Result, error) {
 				return newSender(clone.Repo, clone.Server, clone.Store, clone.Reporter).Resend(ctx, options)
 			},
 		),
@@ -39,7 +40,7 @@ The original commits stay in this clone, under refs/causal/archived/.`,
 	return command
 }
 
-func renderResend(w *output.TextWriter, result ResendResult) {
+func renderResend(w *output.TextWriter, result Result) {
 	if len(result.Repeated)+len(result.Remaining) == 0 {
 		w.Printf("Nothing to resend: the server has every push that this clone has a record of.")
 	}

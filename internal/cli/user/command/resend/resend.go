@@ -56,16 +56,16 @@ func newSender(repo *gitrepo.Repository, server *connection.Connection, store *l
 	}
 }
 
-// ResendOptions are the arguments of Resend.
-type ResendOptions struct {
+// Options are the arguments of Resend.
+type Options struct {
 	// IncludesOthers treats the missing commits of other users as the user's own.
 	IncludesOthers bool
 	// Discards sends nothing, and only removes the missing commits from the local branches.
 	Discards bool
 }
 
-// ResendResult is the result of Resend.
-type ResendResult struct {
+// Result is the result of Resend.
+type Result struct {
 	Repeated []RepeatedPush `json:"repeated"`
 	// Remaining describes what the server lacks, or has again, and was left to the user.
 	Remaining []string `json:"remaining"`
@@ -80,8 +80,8 @@ type RepeatedPush struct {
 // resender is the state of one Resend.
 type resender struct {
 	*sender
-	options ResendOptions
-	result  ResendResult
+	options Options
+	result  Result
 	// serverTips caches the fetched tips by branch. It has zero for an absent branch.
 	serverTips map[string]oid.ID
 	// obstacles has, by branch, why its last push was not repeated, if that is not another tip.
@@ -96,9 +96,9 @@ func (r *resender) addRemaining(format string, arguments ...any) {
 
 // Resend repeats the clone's lost fast-forwards exactly, each only on the tip that it replaced the first time. It publishes
 // nothing else: the user's other missing commits become unpushed work, and the other lost writes are listed. It can be repeated.
-func (s *sender) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
+func (s *sender) Resend(ctx context.Context, options Options) (Result, error) {
 	r := &resender{
-		sender: s, options: options, result: ResendResult{Repeated: []RepeatedPush{}, Remaining: []string{}},
+		sender: s, options: options, result: Result{Repeated: []RepeatedPush{}, Remaining: []string{}},
 		serverTips: map[string]oid.ID{}, obstacles: map[string]string{}, manualTips: map[string]oid.ID{},
 	}
 	s.server.HasCheckedMissingWork = true
@@ -111,7 +111,7 @@ func (s *sender) Resend(ctx context.Context, options ResendOptions) (ResendResul
 }
 
 // Describe returns the lines for the user.
-func (r ResendResult) Describe() []string {
+func (r Result) Describe() []string {
 	return append(sliceutil.MapSlice(r.Repeated, func(push RepeatedPush) string {
 		return fmt.Sprintf("Pushed %.12s to %s again.", push.Revision, explain.FormatName(push.Branch))
 	}), r.Remaining...)

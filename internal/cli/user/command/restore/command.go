@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options restoreplan.RestoreOptions
 	command := &cobra.Command{
@@ -27,7 +28,7 @@ asset, it names that file and needs --to.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	command.RunE = invocation.WithResult(a, renderRestore,
-		func(ctx context.Context, clone *workspace.Workspace, arguments []string) (RestoreResult, error) {
+		func(ctx context.Context, clone *workspace.Workspace, arguments []string) (Result, error) {
 			options.Revision, options.Paths = arguments[0], arguments[1:]
 			return newRestorer(clone.Repo, clone.Server, clone.Store, clone.Reporter).Restore(ctx, options)
 		})
@@ -37,7 +38,7 @@ asset, it names that file and needs --to.`,
 	return command
 }
 
-func renderRestore(w *output.TextWriter, result RestoreResult) {
+func renderRestore(w *output.TextWriter, result Result) {
 	w.PrintLocks("Locked", result.Locks)
 	for _, file := range result.Files[:min(len(result.Files), output.MaxListedItems)] {
 		switch {

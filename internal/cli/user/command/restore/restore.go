@@ -53,8 +53,8 @@ func newRestorer(repo *gitrepo.Repository, server *connection.Connection, store 
 // gitFatalExitCode is what Git exits with after a fetch of an unknown revision.
 const gitFatalExitCode = 128
 
-// RestoreResult is the result of Restore.
-type RestoreResult struct {
+// Result is the result of Restore.
+type Result struct {
 	Revision string         `json:"revision"`
 	Files    []RestoredFile `json:"files"`
 	Locks    []api.Lock     `json:"locks"`
@@ -72,8 +72,8 @@ type RestoredFile struct {
 
 // Restore locks assets at their current paths, and gives them and their sidecars the versions of a revision, as
 // uncommitted changes. It changes no file unless it can change all.
-func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptions) (RestoreResult, error) {
-	result := RestoreResult{Files: []RestoredFile{}, Locks: []api.Lock{}}
+func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptions) (Result, error) {
+	result := Result{Files: []RestoredFile{}, Locks: []api.Lock{}}
 	if err := branches.RequireBranch(ctx, r.repo, options.FormatCommand()); err != nil {
 		return result, err
 	}

@@ -22,6 +22,7 @@ import (
 // maxListedGroups bounds the revisions, and the causes, that the text of a retract lists. JSON has all.
 const maxListedGroups = 5
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options push.RetractOptions
 	command := &cobra.Command{
@@ -37,14 +38,14 @@ that the trunk lacks. The voided work stays on the server and can be restored.
   git causal retract --user alice --reason "left the studio" Maps`,
 	}
 	command.RunE = invocation.WithResult(a, renderRetract,
-		func(ctx context.Context, clone *workspace.Workspace, paths []string) (RetractResult, error) {
+		func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			if command.Flags().Changed("reason") && strings.TrimSpace(options.Reason) == "" {
-				return RetractResult{}, explain.RefuseBlankReason()
+				return Result{}, explain.RefuseBlankReason()
 			}
 			for _, name := range []string{"branch", "user", "scope", "revision"} {
 				// An unset variable in a script must not widen the selection.
 				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
-					return RetractResult{}, api.Refusef(refusal.CodeUsage, "The value of --%s is empty.", name)
+					return Result{}, api.Refusef(refusal.CodeUsage, "The value of --%s is empty.", name)
 				}
 			}
 			options.Paths = paths
@@ -64,7 +65,7 @@ that the trunk lacks. The voided work stays on the server and can be restored.
 	return command
 }
 
-func renderRetract(w *output.TextWriter, result RetractResult) {
+func renderRetract(w *output.TextWriter, result Result) {
 	switch {
 	case len(result.Voided) > 0:
 		renderVoidedEdits(w, result)
@@ -83,7 +84,7 @@ func renderRetract(w *output.TextWriter, result RetractResult) {
 	}
 }
 
-func renderVoidedEdits(w *output.TextWriter, result RetractResult) {
+func renderVoidedEdits(w *output.TextWriter, result Result) {
 	paths := map[string]bool{}
 	for _, edits := range result.Voided {
 		for _, path := range edits.Paths {

@@ -42,8 +42,8 @@ func newRetractor(repo *gitrepo.Repository, server *connection.Connection, store
 	}
 }
 
-// RetractResult is the result of Retract.
-type RetractResult struct {
+// Result is the result of Retract.
+type Result struct {
 	// Chain is set by the retract of one file. The field below shadows its Voided.
 	*api.Chain
 	Voided   []api.VoidedEdits `json:"voided"`
@@ -53,8 +53,8 @@ type RetractResult struct {
 }
 
 // Retract voids the trailing links of one file's chain, or all unlanded edits that any other selection matches.
-func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (RetractResult, error) {
-	result := RetractResult{
+func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (Result, error) {
+	result := Result{
 		Voided: []api.VoidedEdits{}, Kept: []api.KeptEdits{}, IsDryRun: options.IsDryRun,
 		Freshness: filestate.NewFreshness(time.Now(), false),
 	}

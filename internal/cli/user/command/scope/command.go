@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	listScopes := invocation.WithResult(a, renderScopes, func(ctx context.Context, clone *workspace.Workspace, _ []string) (ScopesResult, error) {
 		return ListScopes(ctx, clone.Repo, clone.Server)

@@ -35,6 +35,7 @@ func AddSetupFlags(a *invocation.Invocation, command *cobra.Command, options *cl
 	}
 }
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options clonesetup.SetupOptions
 	command := &cobra.Command{
@@ -56,6 +57,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return command
 }
 
+// RenderSetup prints the result of setup or clone.
 func RenderSetup(w *output.TextWriter, result clonesetup.SetupResult) {
 	w.Printf("%s is ready. You are signed in as %s.", result.Directory, result.User)
 	if fallbacks := result.ReplicaURLs[1:]; len(fallbacks) > 0 {

@@ -17,13 +17,14 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var listsAll bool
-	render := func(w *output.TextWriter, result StatusResult) { renderStatus(w, result, listsAll) }
+	render := func(w *output.TextWriter, result Result) { renderStatus(w, result, listsAll) }
 	command := &cobra.Command{
 		Use:   "status [PATH...]",
 		Short: "Say which changed or locked files are safe to edit and to push",
-		RunE: invocation.WithResult(a, render, func(ctx context.Context, clone *workspace.Workspace, paths []string) (StatusResult, error) {
+		RunE: invocation.WithResult(a, render, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			return newInspector(clone.Repo, clone.Server, clone.Store, clone.Reporter).Status(ctx, paths)
 		}),
 	}
@@ -31,7 +32,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return command
 }
 
-func renderStatus(w *output.TextWriter, result StatusResult, listsAll bool) {
+func renderStatus(w *output.TextWriter, result Result, listsAll bool) {
 	w.Printf("On branch %s, in scope %s.", cmp.Or(result.Branch, "(none)"), result.Scope)
 	if result.IsOffline {
 		w.Printf("%s", result.Describe())
@@ -155,4 +156,5 @@ func describeSafety(file filestate.FileReport) string {
 	}
 }
 
+// DescribeLink returns the revision, author, branch and age of link on one line.
 func DescribeLink(link api.Link) string { return strings.TrimSpace(explain.DescribeLink(&link)) }

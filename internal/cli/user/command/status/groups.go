@@ -56,7 +56,7 @@ func (g *fileGroup) getRank() int {
 	return 2
 }
 
-func renderFileGroups(w *output.TextWriter, result StatusResult) {
+func renderFileGroups(w *output.TextWriter, result Result) {
 	groups := groupFiles(result.Files)
 	omittedCount := len(result.Files)
 	for _, group := range groups[:min(len(groups), maxStatusEntries)] {

@@ -55,8 +55,8 @@ func newInspector(repo *gitrepo.Repository, server *connection.Connection, store
 	}
 }
 
-// StatusResult is the result of Status.
-type StatusResult struct {
+// Result is the result of Status.
+type Result struct {
 	Branch string `json:"branch"`
 	Scope  string `json:"scope"`
 	filestate.Freshness
@@ -70,7 +70,7 @@ type StatusResult struct {
 
 // Status reports on the changed files and the user's locks that arguments
 // select, and on each file that they name.
-func (i *inspector) Status(ctx context.Context, arguments []string) (StatusResult, error) {
+func (i *inspector) Status(ctx context.Context, arguments []string) (Result, error) {
 	var (
 		files          changeset.LocalFiles
 		branch         api.Branch
@@ -83,12 +83,12 @@ func (i *inspector) Status(ctx context.Context, arguments []string) (StatusResul
 	network.Go(func() error { return i.reportDiverged(ctx) })
 	networkError := network.Wait()
 	if err := local.Wait(); err != nil {
-		return StatusResult{}, err
+		return Result{}, err
 	}
 	if networkError == nil && branch.Name != i.repo.Branch && !i.repo.TrackingTip.IsZero() {
 		files, networkError = branches.RescanNewBranch(ctx, i.repo, files)
 	}
-	result := StatusResult{Branch: i.repo.GetOperationBranch(), Scope: branch.Scope, Freshness: filestate.NewFreshness(time.Now(), false)}
+	result := Result{Branch: i.repo.GetOperationBranch(), Scope: branch.Scope, Freshness: filestate.NewFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.
 		network.Go(func() error {
@@ -170,7 +170,7 @@ func markReadOnlyFiles(repo *gitrepo.Repository, reports []filestate.FileReport)
 }
 
 // adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.
-func (i *inspector) adviseDuringOperation(ctx context.Context, result StatusResult) error {
+func (i *inspector) adviseDuringOperation(ctx context.Context, result Result) error {
 	operation := i.repo.GetOperationInProgress()
 	if operation == "" {
 		return nil
@@ -246,9 +246,9 @@ func selectFiles(repo *gitrepo.Repository, server *connection.Connection, files 
 	return files, err
 }
 
-func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalFiles, arguments []string) (StatusResult, error) {
+func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalFiles, arguments []string) (Result, error) {
 	view, err := i.checker.ReadLocalView(ctx, "")
-	result := StatusResult{Branch: i.repo.Branch, Scope: view.Scope, Freshness: filestate.NewFreshness(view.UpdatedAt, true)}
+	result := Result{Branch: i.repo.Branch, Scope: view.Scope, Freshness: filestate.NewFreshness(view.UpdatedAt, true)}
 	if err != nil {
 		return result, err
 	}
@@ -265,7 +265,7 @@ func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalF
 }
 
 // markLostContents corrects the reports of files that cannot be pushed, because an LFS object of theirs is gone.
-func (i *inspector) markLostContents(ctx context.Context, result StatusResult) error {
+func (i *inspector) markLostContents(ctx context.Context, result Result) error {
 	if !slices.ContainsFunc(result.Files, func(file filestate.FileReport) bool { return file.Change != changeset.ChangeNone }) {
 		return nil
 	}

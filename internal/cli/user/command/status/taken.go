@@ -16,7 +16,7 @@ import (
 )
 
 // markUnchosenEdits corrects status by the check that a submit of all local changes would get.
-func (i *inspector) markUnchosenEdits(ctx context.Context, status *StatusResult) error {
+func (i *inspector) markUnchosenEdits(ctx context.Context, status *Result) error {
 	isCarriedGroup := map[filekey.Key]bool{}
 	for _, report := range status.Files {
 		if report.Change != changeset.ChangeNone && cmp.Or(report.TakenLink, report.MissingLink) != nil {
@@ -44,7 +44,7 @@ func (i *inspector) markUnchosenEdits(ctx context.Context, status *StatusResult)
 
 // listTakenFiles returns the carried files that arguments select, and the retracted edits and other users' unlanded
 // edits that any other change in status brings.
-func (i *inspector) listTakenFiles(ctx context.Context, status StatusResult, arguments []string) ([]filestate.TakenFile, error) {
+func (i *inspector) listTakenFiles(ctx context.Context, status Result, arguments []string) ([]filestate.TakenFile, error) {
 	local, err := localcarry.ReadCarries(ctx, i.repo, i.server, i.store, api.Branch{Name: status.Branch, Scope: status.Scope}, i.repo.Head)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options commandline.SubmitOptions
 	command := &cobra.Command{
@@ -26,7 +27,7 @@ An edit that "lock --sync" took from another branch is published only with your 
 edit of it. --land publishes it unedited: that of PATH, or of every file that you hold.
 A trunk also needs --land for another user's unlanded edit that stock Git has put into
 your commits, as by a squash.`,
-		RunE: invocation.WithResult(a, renderSubmit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (SubmitResult, error) {
+		RunE: invocation.WithResult(a, renderSubmit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			options.Paths = paths
 			result, err := newSubmitter(clone.Repo, clone.Server, clone.Store, clone.Reporter).Submit(ctx, options)
 			if err == nil && result.Revision == "" {
@@ -43,7 +44,7 @@ your commits, as by a squash.`,
 	return command
 }
 
-func renderSubmit(w *output.TextWriter, result SubmitResult) {
+func renderSubmit(w *output.TextWriter, result Result) {
 	if result.Revision == "" {
 		w.Printf("Nothing to submit on %s.", result.Branch)
 	} else {

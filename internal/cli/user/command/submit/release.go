@@ -189,7 +189,7 @@ func (s *submitter) releasePlanned(ctx context.Context, plan releasePlan) error 
 }
 
 // finishRelease releases the planned locks, and sorts locks into result.
-func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
+func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *Result) error {
 	reportFailure := func(err error) error {
 		if result.Revision == "" {
 			return err
@@ -226,7 +226,7 @@ func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan re
 }
 
 // relockSavedFiles locks the files again that were saved during the request that released them. A refusal is only a notice.
-func (s *submitter) relockSavedFiles(ctx context.Context, plan releasePlan, result *SubmitResult) error {
+func (s *submitter) relockSavedFiles(ctx context.Context, plan releasePlan, result *Result) error {
 	saved := slices.DeleteFunc(slices.Clone(result.Released), func(lock api.Lock) bool {
 		return !slices.ContainsFunc(lockset.ListLockedPaths(lock), plan.isSaved)
 	})

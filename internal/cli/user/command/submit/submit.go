@@ -68,8 +68,8 @@ func newSubmitter(repo *gitrepo.Repository, server *connection.Connection, store
 	}
 }
 
-// SubmitResult is the result of Submit.
-type SubmitResult struct {
+// Result is the result of Submit.
+type Result struct {
 	Branch string `json:"branch"`
 	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
 	Revision string `json:"revision,omitempty"`
@@ -88,8 +88,8 @@ type SubmitResult struct {
 
 // Submit pushes the current branch and releases the locks of the pushed files,
 // except those that still have uncommitted changes.
-func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOptions) (SubmitResult, error) {
-	result := SubmitResult{
+func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOptions) (Result, error) {
+	result := Result{
 		Branch: s.repo.Branch, Deleted: []string{}, Added: []string{},
 		Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{},
 	}
@@ -235,7 +235,7 @@ func (s *submitter) checkUnconfirmedBase(ctx context.Context, branch api.Branch)
 // pushSubmission checks, uploads and lands submitted.commit, and returns the revision that it became.
 // It removes from plan the locks that must be kept, and describes the push in result.
 func (s *submitter) pushSubmission(
-	ctx context.Context, submitted submission.Submission, options commandline.SubmitOptions, isCutOff bool, plan *releasePlan, result *SubmitResult,
+	ctx context.Context, submitted submission.Submission, options commandline.SubmitOptions, isCutOff bool, plan *releasePlan, result *Result,
 ) (oid.ID, error) {
 	branch := submitted.Local.Branch
 	deleted, added, err := listDeletesAndCreates(ctx, s.repo, submitted.Commit)

@@ -11,8 +11,9 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options UnlockOptions
+	var options Options
 	var isAll bool
 	command := &cobra.Command{
 		Use:   "unlock {PATH... | --all}",
@@ -23,7 +24,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 			}
 			return nil
 		},
-		RunE: invocation.WithResult(a, renderUnlock, func(ctx context.Context, clone *workspace.Workspace, paths []string) (UnlockResult, error) {
+		RunE: invocation.WithResult(a, renderUnlock, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
 			options.Paths = paths
 			return newUnlocker(clone.Repo, clone.Server, clone.Store, clone.Reporter).Unlock(ctx, options)
 		}),
@@ -36,7 +37,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 	return command
 }
 
-func renderUnlock(w *output.TextWriter, result UnlockResult) {
+func renderUnlock(w *output.TextWriter, result Result) {
 	w.PrintLocks("Unlocked", result.Released)
 	w.PrintLocks("Queued the release of", result.Queued)
 	if len(result.Released)+len(result.Queued) == 0 {

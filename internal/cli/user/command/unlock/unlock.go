@@ -49,8 +49,8 @@ func newUnlocker(repo *gitrepo.Repository, server *connection.Connection, store 
 	}
 }
 
-// UnlockOptions are the arguments of Unlock.
-type UnlockOptions struct {
+// Options are the arguments of Unlock.
+type Options struct {
 	// Paths select locks. If it is empty, all of the user's locks in the scope are selected.
 	Paths []string
 	// Force releases in spite of unpushed edits. Within Paths it also releases the
@@ -60,8 +60,8 @@ type UnlockOptions struct {
 	Reason string
 }
 
-// UnlockResult is the result of Unlock.
-type UnlockResult struct {
+// Result is the result of Unlock.
+type Result struct {
 	Released []api.Lock `json:"released"`
 	// Queued are the locks that will be released at the next contact.
 	Queued []api.Lock `json:"queued"`
@@ -71,8 +71,8 @@ type UnlockResult struct {
 }
 
 // Unlock releases locks in the current branch's scope, or queues that offline.
-func (u *unlocker) Unlock(ctx context.Context, options UnlockOptions) (UnlockResult, error) {
-	result := UnlockResult{Released: []api.Lock{}, Queued: []api.Lock{}}
+func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) {
+	result := Result{Released: []api.Lock{}, Queued: []api.Lock{}}
 	scope, held, err := u.listOwnLocks(ctx, &result.Freshness)
 	if err != nil {
 		return result, err
