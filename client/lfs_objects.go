@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/hashcopy"
+	"causal.example/causal/internal/storage/blobstore/blobcodec"
 )
 
 // Operation is the direction of a Git LFS batch request.
@@ -49,6 +51,8 @@ type BatchResult struct {
 type Action struct {
 	Href   string            `json:"href"`
 	Header map[string]string `json:"header"`
+	// Offset is the number of bytes that the replica has kept of the user's earlier attempts at an upload.
+	Offset int64 `json:"offset"`
 }
 
 // ObjectError is the reason why an object cannot be transferred.
@@ -131,15 +135,22 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, destination 
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	hash := sha256.New()
-	_, err = hashcopy.Copy(destination, hash, response.Body, object.Size+1)
-	if _, isLocal := errors.AsType[*fs.PathError](err); isLocal {
-		return err
-	} else if err != nil {
-		return &TransportError{Cause: fmt.Errorf("LFS object %s: %w (%w)", object.OID, errIncompleteDownload, err)}
+	digest := sha256.New()
+	_, err = hashcopy.Copy(destination, digest, response.Body, object.Size+1)
+	return checkDownload(object, digest, err)
+}
+
+// checkDownload returns the result of a download whose copy has ended with copyError.
+func checkDownload(object Object, digest hash.Hash, copyError error) error {
+	if _, isLocal := errors.AsType[*fs.PathError](copyError); isLocal {
+		return copyError
+	} else if errors.Is(copyError, blobcodec.ErrMalformed) {
+		return api.Refusef(api.CodeInternal, "the download of LFS object %s: %v", object.OID, copyError)
+	} else if copyError != nil {
+		return &TransportError{Cause: fmt.Errorf("LFS object %s: %w (%w)", object.OID, errIncompleteDownload, copyError)}
 	}
-	if digest := hex.EncodeToString(hash.Sum(nil)); digest != object.OID {
-		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, digest)
+	if actual := hex.EncodeToString(digest.Sum(nil)); actual != object.OID {
+		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, actual)
 	}
 	return nil
 }
@@ -152,7 +163,12 @@ func (c *Client) requestAction(ctx context.Context, operation Operation, object 
 	if len(results) != 1 {
 		return Action{}, api.Refusef(api.CodeInternal, "the batch reply has %d objects; expected 1", len(results))
 	}
-	if objectError := results[0].Error; objectError != nil {
+	return results[0].GetAction(operation)
+}
+
+// GetAction returns the action for operation, or the result's error as a refusal.
+func (r BatchResult) GetAction(operation Operation) (Action, error) {
+	if objectError := r.Error; objectError != nil {
 		code := api.CodeInvalid
 		switch {
 		case objectError.Code == http.StatusNotFound:
@@ -160,9 +176,9 @@ func (c *Client) requestAction(ctx context.Context, operation Operation, object 
 		case objectError.Code >= http.StatusInternalServerError:
 			code = api.CodeUnavailable
 		}
-		return Action{}, api.Refusef(code, "LFS object %s: %s", object.OID, objectError.Message)
+		return Action{}, api.Refusef(code, "LFS object %s: %s", r.OID, objectError.Message)
 	}
-	return results[0].Actions[operation], nil
+	return r.Actions[operation], nil
 }
 
 // newTransferRequest sends the token only to the configured replicas, because

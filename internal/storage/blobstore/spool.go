@@ -76,7 +76,7 @@ func (s *Spool) GetError() error {
 // NewReader returns a reader of the object from offset 0, whose Read blocks
 // until bytes arrive or ctx ends. The bytes are not verified. Call it before
 // Put; the reader stays usable after Close.
-func (s *Spool) NewReader(ctx context.Context) io.ReadCloser {
+func (s *Spool) NewReader(ctx context.Context) io.ReadSeekCloser {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.referenceCount++
@@ -125,6 +125,9 @@ func (s *Spool) recordProgress(byteCount int, err error) {
 // segmentSize bytes and after the remainder, at least once and before the
 // verdict; onSegment may block to slow the copy, and its error ends it.
 func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onSegment func(*io.SectionReader) error) error {
+	if observe, isObserved := ctx.Value(spoolObserverKey{}).(func(*Spool)); isObserved {
+		observe(s)
+	}
 	verdict := make(chan error, 1)
 	reader := s.NewReader(ctx)
 	go func() {
@@ -234,6 +237,15 @@ func (r *spoolReader) Read(buffer []byte) (int, error) {
 			return 0, context.Cause(r.ctx)
 		}
 	}
+}
+
+func (r *spoolReader) Seek(offset int64, whence int) (int64, error) {
+	offset += [...]int64{io.SeekStart: 0, io.SeekCurrent: r.offset, io.SeekEnd: r.spool.object.Size}[whence]
+	if offset < 0 || offset > r.spool.object.Size {
+		return 0, fmt.Errorf("seek to offset %d of %d bytes", offset, r.spool.object.Size)
+	}
+	r.offset = offset
+	return offset, nil
 }
 
 func (r *spoolReader) Close() error {
