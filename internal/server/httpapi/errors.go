@@ -10,8 +10,10 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/blobstore/blobcodec"
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 )
@@ -29,6 +31,9 @@ var publicErrors = []struct {
 	{gitstore.ErrInvalid, api.CodeInvalid},
 	{gitstore.ErrMissingObject, api.CodeMissingObject},
 	{blobstore.ErrInvalidContent, api.CodeInvalid},
+	{blobcodec.ErrMalformed, api.CodeInvalid},
+	{blobstore.ErrPrefixMissing, api.CodeConflict},
+	{lfswire.ErrBusy, api.CodeConflict},
 	{blobstore.ErrNotFound, api.CodeNotFound},
 	{blobstore.ErrNoConditionalPut, api.CodeUnavailable},
 	{objectsync.ErrUnavailable, api.CodeUnavailable},

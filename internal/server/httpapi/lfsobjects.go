@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"path"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
@@ -58,6 +61,8 @@ type batchResult struct {
 type batchAction struct {
 	Href   string            `json:"href"`
 	Header map[string]string `json:"header,omitempty"`
+	// Offset is where an upload can resume.
+	Offset int64 `json:"offset,omitempty"`
 }
 
 type batchError struct {
@@ -143,7 +148,8 @@ func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, result
 	}
 	for index, object := range objects {
 		if needsUpload[index] {
-			results[index].setAction(call, operationUpload, object.ID.String()+query+strconv.FormatInt(object.Size, 10))
+			results[index].setAction(call, operationUpload, object.ID.String()+query+strconv.FormatInt(object.Size, 10),
+				h.config.Objects.Codec.Partials.GetOffset(call.getPartialKey(object)))
 		}
 	}
 	if !hasQuota {
@@ -182,7 +188,7 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 			continue
 		}
 		results[index].Size = json.Number(strconv.FormatInt(size, 10))
-		results[index].setAction(call, operationDownload, ids[index].String())
+		results[index].setAction(call, operationDownload, ids[index].String(), 0)
 	}
 	return err
 }
@@ -204,7 +210,7 @@ func (e *exchange) hasOwnCredentials() bool {
 // credentials, without which git-lfs runs GIT_ASKPASS for each object. Behind a proxy, git-lfs must add its own:
 // Authorization would be a duplicate wherever http.extraHeader has one, which proxies such as nginx refuse, and
 // git-lfs sends any other header on to the target of a redirect. The Go client needs them at an address that it does not know.
-func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
+func (r *batchResult) setAction(call *exchange, operation, objectPath string, offset int64) {
 	scheme := "http://"
 	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
@@ -216,11 +222,15 @@ func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 		segment = requestedSegment
 	}
 	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), segment)
-	action := batchAction{Href: scheme + call.request.Host + repositoryPath + "/info/lfs/objects/" + objectPath}
+	action := batchAction{Href: scheme + call.request.Host + repositoryPath + "/info/lfs/objects/" + objectPath, Offset: offset}
 	if !call.isFromGitLFS() || (!call.isProxied() && !call.hasOwnCredentials()) {
 		action.Header = map[string]string{"Authorization": call.request.Header.Get("Authorization")}
 	}
 	r.Actions = map[string]batchAction{operation: action}
+}
+
+func (e *exchange) getPartialKey(object blobstore.Object) blobstore.PartialKey {
+	return blobstore.PartialKey{Namespace: e.repository, Owner: e.caller.Name, Object: object}
 }
 
 func (h *Handler) uploadObject(call *exchange) error {
@@ -232,8 +242,12 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	if contentLength >= 0 && contentLength != object.Size {
-		return api.Refusef(api.CodeInvalid, "The body has %d bytes, and the object's size is %d.", contentLength, object.Size)
+	format, err := lfswire.ParseFormat(call.getQuery())
+	if err != nil {
+		return err
+	}
+	if !format.IsEncoded && contentLength >= 0 && contentLength != object.Size-format.Offset {
+		return api.Refusef(api.CodeInvalid, "The body has %d bytes, and the object's size is %d.", format.Offset+contentLength, object.Size)
 	}
 	hasQuota, err := h.authorizeUpload(call)
 	if err != nil {
@@ -246,13 +260,14 @@ func (h *Handler) uploadObject(call *exchange) error {
 		}
 	}
 	objects, user := h.config.Objects, call.caller.Name
-	body := &authorizedBody{source: call, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}
-	upload := func() error {
+	put := func(ctx context.Context, content io.Reader) error {
+		content = &authorizedBody{source: content, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}
 		if isBulk {
-			return objects.UploadBulkLFS(call.ctx, call.repository, user, object, body)
+			return objects.UploadBulkLFS(ctx, call.repository, user, object, content)
 		}
-		return objects.UploadLFS(call.ctx, call.repository, user, object, body)
+		return objects.UploadLFS(ctx, call.repository, user, object, content)
 	}
+	upload := func() error { return objects.Codec.Receive(call.ctx, call.getPartialKey(object), format, call, put) }
 	if !hasQuota {
 		return upload()
 	}
@@ -264,10 +279,14 @@ func (h *Handler) downloadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	format, err := lfswire.ParseFormat(call.getQuery())
+	if err != nil {
+		return err
+	}
 	if err := h.config.Accounts.AuthorizeDownload(call.ctx, call.caller, call.repository, id); err != nil {
 		return err
 	}
-	content, _, err := h.config.Objects.OpenLFS(call.ctx, call.repository, id)
+	content, size, err := h.config.Objects.OpenLFS(call.ctx, call.repository, id)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s.", call.repository, id)
 	}
@@ -275,7 +294,12 @@ func (h *Handler) downloadObject(call *exchange) error {
 		return err
 	}
 	defer content.Close()
-	call.setContentType("application/octet-stream")
+	sender := h.config.Objects.Codec.NewSender(call.ctx, call.repository, size, format)
+	defer sender.Release()
+	call.setContentType(sender.GetContentType())
+	if format != (lfswire.Format{}) {
+		return sender.WriteBody(call, call.flush, content)
+	}
 	call.Header().Set("ETag", strconv.Quote(id.String()))
 	// After a failed read the reply is shorter than its Content-Length, which the client detects.
 	http.ServeContent(call, call.request, "", time.Time{}, content)

@@ -1,4 +1,7 @@
 // Package lfspeer is the protocol that moves the content of an LFS object between two replicas.
+//
+// On a long link an object is compressed, and an edit is a delta against the content that it replaces. A cut transfer
+// resumes. The receiver verifies the hash, and any failure of a delta or a prefix is followed by the whole object.
 package lfspeer
 
 import (
@@ -9,15 +12,14 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
-	"causal.example/causal/internal/memcache"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
@@ -26,8 +28,13 @@ import (
 
 const (
 	pathLFSContent = "/objects/v1/lfs/content/"
-	// maxDeltaBaseCount bounds Endpoint.deltaBases.
-	maxDeltaBaseCount = 200_000
+	// pathLFSOffset takes a blobstore.PartialKey, and returns how many bytes of it the peer has kept.
+	pathLFSOffset = "/objects/v1/lfs/offset"
+	// acceptsBaseParameter lets the response to a GET be a delta, whose base is then in baseHeader.
+	acceptsBaseParameter = "accepts_base"
+	baseHeader           = "Causal-Delta-Base"
+	// minEncodedSize is the size from which compression saves packets that are worth its cost.
+	minEncodedSize = 16 << 10
 )
 
 // Config configures an Endpoint.
@@ -39,6 +46,9 @@ type Config struct {
 	Peers   *peerset.Set
 	Network *peer.Network
 	Logger  *slog.Logger
+	Codec   *lfswire.Codec
+	// MaxPartialSize limits the bytes that are kept of peers' cut transfers.
+	MaxPartialSize int64
 }
 
 // Endpoint sends and receives the content of LFS objects.
@@ -51,9 +61,9 @@ type Endpoint struct {
 	peers   *peerset.Set
 	network *peer.Network
 	logger  *slog.Logger
+	codec   *lfswire.Codec
 
-	// deltaBases has the base of each recent edit, for peers that fetch it later.
-	deltaBases memcache.Cache[lfsrecord.Key, blobstore.ID]
+	maxPartialSize int64
 }
 
 // NewEndpoint returns an endpoint that answers peers.
@@ -61,10 +71,13 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
 		state: config.State, git: config.Git, blobs: config.Local.GetBlobs(), local: config.Local, stores: config.Stores,
 		peers: config.Peers, network: config.Network, logger: config.Logger,
-		deltaBases: otter.Must(&otter.Options[lfsrecord.Key, blobstore.ID]{MaximumSize: maxDeltaBaseCount}),
+		codec: config.Codec, maxPartialSize: config.MaxPartialSize,
 	}
 	e.network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(e.handleGetLFS))
 	e.network.Handle("PUT "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(e.handlePutLFS))
+	peer.HandleCall(e.network, pathLFSOffset, func(_ context.Context, _ string, key blobstore.PartialKey) (int64, error) {
+		return e.codec.Partials.GetOffset(getPartialKey(key.Namespace, key.Object)), nil
+	})
 	return e
 }
 
@@ -72,17 +85,19 @@ func formatContentPath(repository string, id blobstore.ID) string {
 	return pathLFSContent + repository + "/" + id.String()
 }
 
-// SendLFS stores an object on a peer.
-func (e *Endpoint) SendLFS(ctx context.Context, address peer.Address, repository string, object blobstore.Object, content io.Reader) (found lfslocal.Report, err error) {
-	if object.Size == 0 {
-		content = http.NoBody // Otherwise a ContentLength of 0 means unknown.
-	}
-	request, err := peer.NewRequest(ctx, http.MethodPut, formatContentPath(repository, object.ID), content)
-	if err != nil {
-		return found, err
-	}
-	request.ContentLength = object.Size
-	return e.sendPutRequest(address, request)
+// getPartialKey has no owner, which no user lacks: a fetch from any peer can resume on what another has forwarded.
+func getPartialKey(repository string, object blobstore.Object) blobstore.PartialKey {
+	return blobstore.PartialKey{Namespace: repository, Object: object}
+}
+
+// isEncodingWorthwhile reports whether an object of size bytes should be encoded for the link to the replica called name.
+func (e *Endpoint) isEncodingWorthwhile(name string, size int64) bool {
+	return size >= minEncodedSize && e.network.IsLinkLong(name)
+}
+
+// limitPartials follows a failed transfer from a peer.
+func (e *Endpoint) limitPartials(key blobstore.PartialKey) {
+	e.codec.Partials.LimitSize(key, e.maxPartialSize-e.codec.Partials.GetOffset(key))
 }
 
 func (e *Endpoint) sendPutRequest(address peer.Address, request *http.Request) (found lfslocal.Report, err error) {
@@ -100,25 +115,27 @@ func (e *Endpoint) sendPutRequest(address peer.Address, request *http.Request) (
 }
 
 func (e *Endpoint) handlePutLFS(writer http.ResponseWriter, request *http.Request) {
-	id, err := blobstore.ParseID(request.PathValue("id"))
-	if err != nil {
+	id, idError := blobstore.ParseID(request.PathValue("id"))
+	size, sizeError := strconv.ParseInt(request.URL.Query().Get("size"), 10, 64)
+	format, err := lfswire.ParseFormat(request.URL.Query())
+	if err := errors.Join(idError, sizeError, err); err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
-	}
-	size := request.ContentLength
-	if request.Header.Get(baseHeader) != "" {
-		size, _ = strconv.ParseInt(request.URL.Query().Get("size"), 10, 64) // A wrong size fails the verification.
 	}
 	ctx, repository := request.Context(), request.PathValue("repository")
 	endTransfer, _ := e.local.BeginTransfer(lfsrecord.Key{Repository: repository, ID: id})
 	defer endTransfer()
 	// A sender that vanishes must not keep repair away from the object.
 	body := &DeadlineReader{Source: request.Body, Controller: http.NewResponseController(writer)}
+	key := getPartialKey(repository, blobstore.Object{ID: id, Size: size})
 	storeID, err := e.blobs.GetID(ctx)
 	if err == nil {
-		err = e.storeFromPeer(ctx, repository, blobstore.Object{ID: id, Size: size}, request.Header, body)
+		err = e.codec.Receive(e.local.YieldToClients(ctx), key, format, body, func(ctx context.Context, content io.Reader) error {
+			return blobstore.PutObject(ctx, e.blobs, repository, key.Object, content)
+		})
 	}
 	if err != nil {
+		e.limitPartials(key)
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
@@ -143,38 +160,51 @@ func (r *DeadlineReader) Read(buffer []byte) (int, error) {
 
 // OpenPeerLFS returns an object's bytes from offset on, from a peer's own store.
 func (e *Endpoint) OpenPeerLFS(ctx context.Context, address peer.Address, repository string, id blobstore.ID, offset int64) (io.ReadCloser, error) {
-	request, err := peer.NewRequest(ctx, http.MethodGet, formatContentPath(repository, id), nil)
-	if err != nil {
-		return nil, err
-	}
-	if offset > 0 {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-	}
-	body, err := e.peers.Transfer(address, request)
+	body, err := e.requestContent(ctx, address, repository, id, lfswire.Format{IsResumable: true, Offset: offset}.FormatQuery())
 	if err != nil {
 		return nil, err
 	}
 	return body, nil
 }
 
-func (e *Endpoint) handleGetLFS(writer http.ResponseWriter, request *http.Request) {
-	id, err := blobstore.ParseID(request.PathValue("id"))
+func (e *Endpoint) requestContent(
+	ctx context.Context, address peer.Address, repository string, id blobstore.ID, query url.Values,
+) (*peerset.TransferBody, error) {
+	request, err := peer.NewRequest(ctx, http.MethodGet, formatContentPath(repository, id)+"?"+query.Encode(), nil)
 	if err != nil {
+		return nil, err
+	}
+	return e.peers.Transfer(address, request)
+}
+
+func (e *Endpoint) handleGetLFS(writer http.ResponseWriter, request *http.Request) {
+	id, idError := blobstore.ParseID(request.PathValue("id"))
+	format, err := lfswire.ParseFormat(request.URL.Query())
+	if err := errors.Join(idError, err); err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	repository := request.PathValue("repository")
-	content, _, err := e.local.OpenLocalLFS(request.Context(), repository, id)
-	switch {
-	case errors.Is(err, blobstore.ErrNotFound):
+	ctx, repository := request.Context(), request.PathValue("repository")
+	content, size, err := e.local.OpenLocalLFS(ctx, repository, id)
+	if errors.Is(err, blobstore.ErrNotFound) {
 		http.Error(writer, err.Error(), http.StatusNotFound)
-	case err != nil:
+		return
+	} else if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
-	default:
-		defer content.Close()
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		if !e.serveDelta(writer, request, lfsrecord.Key{Repository: repository, ID: id}, content) {
-			http.ServeContent(writer, request, "", time.Time{}, content)
-		}
+		return
 	}
+	defer content.Close()
+	if request.URL.Query().Has(acceptsBaseParameter) {
+		arrival, _ := e.codec.Arrivals.GetIfPresent(lfsrecord.Key{Repository: repository, ID: id})
+		format.Base = arrival.Base
+	}
+	sender := e.codec.NewSender(ctx, repository, size, format)
+	defer sender.Release()
+	writer.Header().Set("Content-Type", sender.GetContentType())
+	if sender.Format.HasBase() {
+		writer.Header().Set(baseHeader, sender.Format.Base.String())
+	} else if !sender.Format.IsEncoded && format.Offset <= size {
+		writer.Header().Set("Content-Length", strconv.FormatInt(size-format.Offset, 10))
+	}
+	_ = sender.WriteBody(writer, http.NewResponseController(writer).Flush, content) // The peer notices a short object.
 }

@@ -74,7 +74,7 @@ func TestUploadIsPacedByTheMajorityUntilTheReplicaIsCutOff(t *testing.T) {
 	cluster.B.Inbound.SetCut(true)
 	cluster.C.Inbound.SetCut(true)
 	object := objecttest.GenerateObject(4 * maxUploadLead)
-	body := &countingReader{bytes.NewReader(object.Content), new(atomic.Int64)}
+	body := trackedReader{bytes.NewReader(object.Content), new(atomic.Int64)}
 	result := make(chan error, 1)
 	go func() { result <- cluster.A.UploadLFS(t.Context(), objecttest.Repository, "", object.Object, body) }()
 	objecttest.WaitUntil(t, "the client is ahead", func() bool { return body.byteCount.Load() >= maxUploadLead })

@@ -14,9 +14,10 @@ import (
 
 // Quota limits each user's uploads that no commit refers to.
 type Quota struct {
-	local   *lfslocal.Store
-	records *lfsrecord.Reader
-	quota   *uploadQuota
+	local    *lfslocal.Store
+	records  *lfsrecord.Reader
+	quota    *uploadQuota
+	partials *blobstore.Partials
 }
 
 // maxUnreferencedCount is the quota on the number of objects, which bounds inodes and the table below.
@@ -98,16 +99,24 @@ func (q *Quota) CheckUploadQuota(repository, user string, objects []blobstore.Ob
 }
 
 // ChargeUpload calls upload if object fits in user's quota. The object then
-// counts until a commit refers to it or garbage collection deletes it.
+// counts until a commit refers to it or garbage collection deletes it. What is kept of user's cut uploads
+// counts too, but the oldest is dropped to make room, because a user has no other way to remove it.
 func (q *Quota) ChargeUpload(repository, user string, object blobstore.Object, upload func() error) error {
 	isReferenced, err := q.records.IsReferenced(repository, object.ID)
 	if err != nil {
 		return err
 	}
-	if isReferenced {
+	quota, key := q.quota, lfsrecord.Key{Repository: repository, ID: object.ID}
+	uploadInFreeQuota := func() error {
+		quota.mutex.Lock()
+		freeSize := quota.maxBytes - quota.usage[user].byteCount
+		quota.mutex.Unlock()
+		q.partials.LimitSize(blobstore.PartialKey{Namespace: repository, Owner: user, Object: object}, freeSize)
 		return upload()
 	}
-	quota, key := q.quota, lfsrecord.Key{Repository: repository, ID: object.ID}
+	if isReferenced {
+		return uploadInFreeQuota()
+	}
 	pending := uploadCharge{user: user, size: object.Size}
 	quota.mutex.Lock()
 	err = quota.check(repository, user, object)
@@ -119,7 +128,7 @@ func (q *Quota) ChargeUpload(repository, user string, object blobstore.Object, u
 		return err
 	}
 
-	uploadErr := upload()
+	uploadErr := uploadInFreeQuota()
 	quota.mutex.Lock()
 	if uploadErr == nil {
 		quota.setCharge(key, uploadCharge{user: user, size: object.Size, isStored: true})

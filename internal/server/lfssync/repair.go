@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -214,7 +215,9 @@ func (r *Repairer) downloadLFS(ctx context.Context, repository string, object bl
 	}
 	failures := fmt.Errorf("no peer supplied LFS object %s", object.ID)
 	for _, source := range sources {
-		err := r.endpoint.PullLFS(ctx, source, repository, object, r.endpoint.IsDeltaWorthwhile(source.Name, object.Size))
+		err := r.endpoint.PullLFS(ctx, source, repository, object, func(ctx context.Context, content io.Reader) error {
+			return blobstore.PutObject(ctx, r.blobs, repository, object, content)
+		})
 		if err == nil {
 			r.RepairedBytes.Add(uint64(object.Size))
 			return nil

@@ -21,6 +21,7 @@ import (
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfspeer"
 	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/objectdir"
 	"causal.example/causal/internal/server/objectnotes"
 	"causal.example/causal/internal/server/peerset"
@@ -65,6 +66,7 @@ type Service struct {
 	*Uploader
 	*Downloader
 	*Quota
+	Codec *lfswire.Codec
 }
 
 // New returns a service that answers peers.
@@ -77,8 +79,10 @@ func New(config Config) *Service {
 		Notes: config.Notes, Peers: peers, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
 	})
 	blobs := local.GetBlobs()
+	codec := lfswire.NewCodec(blobs)
 	endpoint := lfspeer.NewEndpoint(lfspeer.Config{
 		State: config.State, Git: config.Git, Local: local, Stores: stores, Peers: peers, Network: config.Network, Logger: logger,
+		Codec: codec, MaxPartialSize: config.UploadQuota,
 	})
 	locator := &Locator{name: name, blobs: blobs, local: local, stores: stores, repairer: repairer, peers: peers, logger: logger}
 	*repairer = Repairer{
@@ -103,7 +107,7 @@ func New(config Config) *Service {
 		Downloader: &Downloader{
 			name: name, local: local, records: records, endpoint: endpoint, locator: locator, repairer: repairer, peers: peers, logger: logger,
 		},
-		Quota: &Quota{local: local, records: records, quota: newUploadQuota(config.UploadQuota)},
+		Quota: &Quota{local: local, records: records, quota: newUploadQuota(config.UploadQuota), partials: codec.Partials}, Codec: codec,
 	}
 }
 

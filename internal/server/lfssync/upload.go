@@ -162,13 +162,10 @@ func (u *Uploader) startUpload(current peerset.Cluster, repository, user string,
 		uploader: u, object: object, sentSizes: map[string]*atomic.Int64{}, stored: make(chan struct{}), cancel: cancel,
 		neededPeerCount: current.GetMajoritySize() - current.CountVoters(u.name), pendingCount: len(peers),
 	}
-	sharing, readers := u.stores.ListSharing(u.name), map[string]io.ReadCloser{}
-	delta, deltaReaders := u.endpoint.NewDeltaUpload(repository, user, object), map[string]io.ReadCloser{}
+	sharing, readers := u.stores.ListSharing(u.name), map[string]io.ReadSeekCloser{}
+	forward := u.endpoint.NewForward(repository, user, object)
 	for _, address := range peers {
 		forwarding.sentSizes[address.Name], readers[address.Name] = new(atomic.Int64), spool.NewReader(ctx)
-		if u.endpoint.IsDeltaWorthwhile(address.Name, object.Size) && !slices.Contains(sharing, address.Name) {
-			deltaReaders[address.Name] = spool.NewReader(ctx)
-		}
 	}
 	forwarding.replies = peerset.Broadcast(u.peers, peers, func(address peer.Address) (lfslocal.Report, error) {
 		defer readers[address.Name].Close()
@@ -181,15 +178,9 @@ func (u *Uploader) startUpload(current peerset.Cluster, repository, user string,
 			if err != nil || found.Sizes[0] != lfsrecord.UnknownSize {
 				return found, err
 			}
-		}
-		if content := deltaReaders[address.Name]; content != nil {
-			defer content.Close()
-			if found, isSent := delta.SendTo(ctx, address, &countingReader{content, sentSize}); isSent {
-				return found, nil
-			}
 			sentSize.Store(0)
 		}
-		found, err := u.endpoint.SendLFS(ctx, address, repository, object, &countingReader{readers[address.Name], sentSize})
+		found, err := forward.SendTo(ctx, address, trackedReader{readers[address.Name], sentSize})
 		if err != nil {
 			sentSize.Store(math.MinInt64)
 		}
@@ -276,13 +267,20 @@ func (r *pacedReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-type countingReader struct {
-	source    io.Reader
-	byteCount *atomic.Int64
+// trackedReader stores its position in offset.
+type trackedReader struct {
+	source io.ReadSeeker
+	offset *atomic.Int64
 }
 
-func (r *countingReader) Read(buffer []byte) (int, error) {
+func (r trackedReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.source.Read(buffer)
-	r.byteCount.Add(int64(byteCount))
+	r.offset.Add(int64(byteCount))
 	return byteCount, err
+}
+
+func (r trackedReader) Seek(offset int64, whence int) (int64, error) {
+	offset, err := r.source.Seek(offset, whence)
+	r.offset.Store(offset)
+	return offset, err
 }

@@ -95,8 +95,8 @@ func (c *baseCache) getPage(offset int64) (*page, error) {
 		_, err = io.ReadFull(c.base.Content, data)
 	}
 	if err != nil {
-		// The cause is not wrapped, because an io.EOF of the base must not pass for the end of the stream.
-		c.readError = fmt.Errorf("%w: cannot read the base at offset %d: %v", ErrMalformed, start, err) //nolint:errorlint // See above.
+		// The sender sees this error, and the cause may name a server's paths.
+		c.readError = fmt.Errorf("%w: cannot read the base at offset %d", ErrMalformed, start)
 		return nil, c.readError
 	}
 	*cached = page{start, data}

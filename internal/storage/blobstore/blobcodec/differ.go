@@ -43,6 +43,13 @@ type match struct {
 	displacement  int64
 }
 
+// CountSharedBytes returns how many bytes of sample, the start of a target, a stream would copy from base.
+func CountSharedBytes(base Base, sample []byte) int64 {
+	d := differ{base: baseCache{base: base}}
+	d.appendInstructions(nil, sample, 0)
+	return int64(len(sample)) - d.literalSize
+}
+
 // appendInstructions appends the instructions for window, which is at offset in the target.
 func (d *differ) appendInstructions(instructions, window []byte, offset int64) []byte {
 	d.base.maxLoadedSize = initialLoadAllowance + loadAllowancePerByte*(offset+int64(len(window)))

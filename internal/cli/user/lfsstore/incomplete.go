@@ -1,0 +1,78 @@
+package lfsstore
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"causal.example/causal/internal/git/lfspointer"
+)
+
+const (
+	// incompleteDirectoryName has the downloads that can resume. Those of Git LFS are in "incomplete".
+	incompleteDirectoryName = "causal-incomplete"
+	// minResumableSize is the size below which a download starts again.
+	minResumableSize   = 1 << 20
+	incompleteLifetime = 7 * 24 * time.Hour
+	lockPollInterval   = 20 * time.Millisecond
+	lockSuffix         = ".lock"
+)
+
+// ReceiveObject stores pointer's object, which complete must leave, verified, in its file. That file has what earlier
+// calls have left there, also those of a killed process. A concurrent call for the same large object waits for this one.
+func (s Store) ReceiveObject(ctx context.Context, pointer lfspointer.Pointer, complete func(*os.File) error) error {
+	receiveInto := func(file *os.File) error {
+		if err := errors.Join(complete(file), file.Close()); err != nil {
+			return err
+		}
+		return s.moveIntoStore(file.Name(), pointer)
+	}
+	if pointer.Size < minResumableSize {
+		file, err := s.createTemporaryFile()
+		if err != nil {
+			return err
+		}
+		defer os.Remove(file.Name())
+		return receiveInto(file)
+	}
+	path := filepath.Join(s.Directory, incompleteDirectoryName, pointer.OID)
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	lock := flock.New(path+lockSuffix, flock.SetPermissions(0o666))
+	if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
+		return err
+	}
+	// A waiter can get the lock of a deleted file, so that is deleted only once the waiter would find the object.
+	defer func() {
+		if _ = lock.Close(); s.HasObject(pointer) {
+			_ = os.Remove(lock.Path()) // RemoveExpiredDownloads repeats it.
+		}
+	}()
+	if s.HasObject(pointer) {
+		return nil
+	}
+	now := time.Now()
+	_ = os.Chtimes(lock.Path(), now, now) // It only delays the expiry.
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	return receiveInto(file)
+}
+
+// RemoveExpiredDownloads deletes the incomplete downloads that nothing has resumed for incompleteLifetime.
+// Whatever it cannot delete stays for the next call.
+func (s Store) RemoveExpiredDownloads() {
+	directory := filepath.Join(s.Directory, incompleteDirectoryName)
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > incompleteLifetime {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+}

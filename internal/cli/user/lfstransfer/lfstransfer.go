@@ -1,0 +1,190 @@
+// Package lfstransfer moves LFS objects between a clone's store and the replicas, as compressed deltas that resume.
+package lfstransfer
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lfsstore"
+	"causal.example/causal/internal/git/lfspointer"
+)
+
+const (
+	concurrency       = 8
+	downloadBatchSize = 10_000
+	// The upload quota refuses a batch as a whole, so the objects of earlier commits get through only in small ones.
+	uploadBatchSize = 100
+	// maxBaseSizeRatio limits a base, which the sender may read whole, to a multiple of the object's size.
+	maxBaseSizeRatio = 16
+)
+
+// Transfers connects one store with the server.
+type Transfers struct {
+	Store  lfsstore.Store
+	Server *client.Client
+	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
+	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
+}
+
+// Request names an object to transfer.
+type Request struct {
+	Pointer lfspointer.Pointer
+	// Base is another version of the same file, which the server probably has, or zero. It is used if the store has it.
+	Base lfspointer.Pointer
+}
+
+// Upload sends those objects of the store that the server lacks, starting them in the order of requests.
+func (t Transfers) Upload(ctx context.Context, requests []Request) error {
+	requests = removeDuplicates(requests)
+	counter, finish := t.startProgress("Uploading", requests)
+	defer finish()
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(concurrency)
+	for batch := range slices.Chunk(requests, uploadBatchSize) {
+		results, err := t.requestBatch(ctx, client.OperationUpload, batch)
+		if err != nil {
+			return cmp.Or(uploads.Wait(), err)
+		}
+		for _, request := range batch {
+			result, isAnswered := results[request.Pointer.OID]
+			uploads.Go(func() error {
+				action, err := result.GetAction(client.OperationUpload)
+				if err != nil || isAnswered && action.Href == "" {
+					addProgress(counter, request.Pointer.Size)
+					return err
+				}
+				return t.uploadObject(ctx, request, action, counter)
+			})
+		}
+	}
+	return uploads.Wait()
+}
+
+func (t Transfers) uploadObject(ctx context.Context, request Request, action client.Action, counter io.Writer) error {
+	content, err := t.Store.OpenObject(request.Pointer)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return t.runTransfer(request, action, counter, func(transfer client.Transfer) error { return t.Server.Upload(ctx, transfer, content) })
+}
+
+// Download stores those objects that the store lacks and the server offers, and returns their number.
+func (t Transfers) Download(ctx context.Context, requests []Request) (downloadedCount int, err error) {
+	downloadedCount, _, err = t.downloadOffered(ctx, requests)
+	return downloadedCount, err
+}
+
+// DownloadAll is Download, and then returns the server's refusal if that does not offer one of the objects.
+func (t Transfers) DownloadAll(ctx context.Context, requests []Request) error {
+	_, refusal, err := t.downloadOffered(ctx, requests)
+	return cmp.Or(err, refusal)
+}
+
+func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (offeredCount int, refusal, err error) {
+	absent := slices.DeleteFunc(removeDuplicates(requests), func(request Request) bool {
+		return request.Pointer.Size == 0 || t.Store.HasObject(request.Pointer)
+	})
+	var offered []Request
+	var actions []client.Action
+	for batch := range slices.Chunk(absent, downloadBatchSize) {
+		results, err := t.requestBatch(ctx, client.OperationDownload, batch)
+		if err != nil {
+			return 0, nil, err
+		}
+		for _, request := range batch {
+			if action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); err != nil {
+				refusal = cmp.Or(refusal, err)
+			} else {
+				offered, actions = append(offered, request), append(actions, action)
+			}
+		}
+	}
+	if len(offered) == 0 {
+		return 0, refusal, nil
+	}
+	t.Store.RemoveExpiredDownloads()
+	counter, finish := t.startProgress("Downloading", offered)
+	defer finish()
+	downloads, ctx := errgroup.WithContext(ctx)
+	downloads.SetLimit(concurrency)
+	for index, request := range offered {
+		downloads.Go(func() error { return t.downloadObject(ctx, request, actions[index], counter) })
+	}
+	return len(offered), refusal, downloads.Wait()
+}
+
+func (t Transfers) downloadObject(ctx context.Context, request Request, action client.Action, counter io.Writer) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return t.Store.ReceiveObject(ctx, request.Pointer, func(file *os.File) error {
+		return t.runTransfer(request, action, counter, func(transfer client.Transfer) error { return t.Server.Download(ctx, transfer, file) })
+	})
+}
+
+// requestBatch returns the server's results by object id.
+func (t Transfers) requestBatch(ctx context.Context, operation client.Operation, requests []Request) (map[string]client.BatchResult, error) {
+	objects := make([]client.Object, len(requests))
+	for index, request := range requests {
+		objects[index] = client.Object(request.Pointer)
+	}
+	results, err := t.Server.RequestBatch(ctx, operation, objects)
+	resultsByID := make(map[string]client.BatchResult, len(results))
+	for _, result := range results {
+		resultsByID[result.OID] = result
+	}
+	return resultsByID, err
+}
+
+// runTransfer calls run with the transfer for request, and keeps its base open meanwhile.
+func (t Transfers) runTransfer(request Request, action client.Action, counter io.Writer, run func(client.Transfer) error) error {
+	var countedSize int64
+	transfer := client.Transfer{Object: client.Object(request.Pointer), Action: action, OnProgress: func(offset int64) {
+		addProgress(counter, offset-countedSize)
+		countedSize = max(countedSize, offset)
+	}}
+	if base := request.Base; base.Size > 0 && base != request.Pointer && base.Size/maxBaseSizeRatio <= request.Pointer.Size {
+		if content, err := t.Store.OpenObject(base); err == nil {
+			defer content.Close()
+			transfer.Base, transfer.BaseContent = client.Object(base), content
+		}
+	}
+	return run(transfer)
+}
+
+func (t Transfers) startProgress(label string, requests []Request) (counter io.Writer, finish func()) {
+	if t.StartProgress == nil {
+		return io.Discard, func() {}
+	}
+	var totalSize int64
+	for _, request := range requests {
+		totalSize += request.Pointer.Size
+	}
+	return t.StartProgress(label, totalSize)
+}
+
+// filler stands in for the content of a transfer, of which a counter uses only the length.
+var filler [1 << 20]byte
+
+func addProgress(counter io.Writer, byteCount int64) {
+	for ; byteCount > 0; byteCount -= int64(len(filler)) {
+		_, _ = counter.Write(filler[:min(byteCount, int64(len(filler)))]) // A display cannot fail a transfer.
+	}
+}
+
+// removeDuplicates returns a copy of requests with the first for each object.
+func removeDuplicates(requests []Request) []Request {
+	isListed := make(map[lfspointer.Pointer]bool, len(requests))
+	return slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
+		wasListed := isListed[request.Pointer]
+		isListed[request.Pointer] = true
+		return wasListed
+	})
+}
