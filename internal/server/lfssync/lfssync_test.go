@@ -77,9 +77,9 @@ func TestUploadIsPacedByTheMajorityUntilTheReplicaIsCutOff(t *testing.T) {
 	body := trackedReader{bytes.NewReader(object.Content), new(atomic.Int64)}
 	result := make(chan error, 1)
 	go func() { result <- cluster.A.UploadLFS(t.Context(), objecttest.Repository, "", object.Object, body) }()
-	objecttest.WaitUntil(t, "the client is ahead", func() bool { return body.byteCount.Load() >= maxUploadLead })
+	objecttest.WaitUntil(t, "the client is ahead", func() bool { return body.offset.Load() >= maxUploadLead })
 	time.Sleep(300 * time.Millisecond)
-	require.False(t, body.byteCount.Load() == object.Size, "the whole body was read")
+	require.False(t, body.offset.Load() == object.Size, "the whole body was read")
 	cluster.A.IsCutOff.Store(true)
 	require.NoError(t, <-result)
 	require.True(t, cluster.A.HasValidCopy(object), "copy at a")
