@@ -46,7 +46,7 @@ type (
 	Member = core.Member
 	// Survivor is a stopped replica from which a new cluster can start. See [storage.Survivor].
 	Survivor = storage.Survivor
-	// Role is RoleVoter or RoleReader.
+	// Role is RoleVoter, RoleReader or RoleCache.
 	Role = core.Role
 	// Status describes this replica. See [core.Status].
 	Status = core.Status
@@ -60,6 +60,7 @@ type (
 const (
 	RoleVoter  = core.RoleVoter
 	RoleReader = core.RoleReader
+	RoleCache  = core.RoleCache
 )
 
 // DegradationCauses lists every Degradation.Cause.

@@ -28,6 +28,8 @@ const (
 	RoleVoter Role = "voter"
 	// RoleReader is a read replica: it takes any request but never votes.
 	RoleReader Role = "reader"
+	// RoleCache is a read replica that may discard its data outside the state machine at any time.
+	RoleCache Role = "cache"
 )
 
 // Member is a replica as an administrator configures it.

@@ -133,18 +133,21 @@ func decodeTableEntry(entry *raftpb.Entry) (*wire.MemberTable, error) {
 }
 
 func buildMemberRecord(member Member) (*wire.MemberRecord, error) {
-	if member.Role != RoleVoter && member.Role != RoleReader {
-		return nil, fmt.Errorf("%w: member %q has role %q, expected %q or %q", ErrInvalidMembership, member.Name, member.Role, RoleVoter, RoleReader)
+	if member.Role != RoleVoter && member.Role != RoleReader && member.Role != RoleCache {
+		return nil, fmt.Errorf("%w: member %q has role %q, expected %q, %q or %q",
+			ErrInvalidMembership, member.Name, member.Role, RoleVoter, RoleReader, RoleCache)
 	}
 	if _, _, err := net.SplitHostPort(member.Address); err != nil {
 		return nil, fmt.Errorf("%w: member %q has address %q, expected HOST:PORT", ErrInvalidMembership, member.Name, member.Address)
 	}
-	return &wire.MemberRecord{Name: member.Name, Address: member.Address, IsReader: member.Role == RoleReader}, nil
+	return &wire.MemberRecord{Name: member.Name, Address: member.Address, IsReader: member.Role != RoleVoter, IsCache: member.Role == RoleCache}, nil
 }
 
 func describeMember(record *wire.MemberRecord) Member {
 	member := Member{Name: record.GetName(), Address: record.GetAddress(), Role: RoleVoter}
-	if record.GetIsReader() {
+	if record.GetIsCache() {
+		member.Role = RoleCache
+	} else if record.GetIsReader() {
 		member.Role = RoleReader
 	}
 	return member
@@ -160,7 +163,9 @@ func addMember(table *wire.MemberTable, member *wire.MemberRecord) error {
 	case !member.GetIsReader() && countConfiguredVoters(table) >= MaxVoters:
 		return fmt.Errorf("%w: a cluster has at most %d voters", ErrInvalidMembership, MaxVoters)
 	}
-	table.Members = append(table.Members, &wire.MemberRecord{Name: member.GetName(), Address: member.GetAddress(), IsReader: member.GetIsReader()})
+	table.Members = append(table.Members, &wire.MemberRecord{
+		Name: member.GetName(), Address: member.GetAddress(), IsReader: member.GetIsReader(), IsCache: member.GetIsCache(),
+	})
 	slices.SortFunc(table.Members, func(a, b *wire.MemberRecord) int { return cmp.Compare(a.Name, b.Name) })
 	return nil
 }

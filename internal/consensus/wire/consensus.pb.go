@@ -7,12 +7,13 @@
 package wire
 
 import (
-	raftpb "go.etcd.io/raft/v3/raftpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	raftpb "go.etcd.io/raft/v3/raftpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -33,7 +34,9 @@ type MemberRecord struct {
 	// False while the member is a learner that is catching up.
 	IsActive bool `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// True from the member's addition to a running cluster until it is first active. No majority has counted it.
-	IsNew         bool `protobuf:"varint,6,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	IsNew bool `protobuf:"varint,6,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	// True for a reader that keeps only a cache of the data outside the state machine. Consensus treats it as any reader.
+	IsCache       bool `protobuf:"varint,7,opt,name=is_cache,json=isCache,proto3" json:"is_cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +109,13 @@ func (x *MemberRecord) GetIsActive() bool {
 func (x *MemberRecord) GetIsNew() bool {
 	if x != nil {
 		return x.IsNew
+	}
+	return false
+}
+
+func (x *MemberRecord) GetIsCache() bool {
+	if x != nil {
+		return x.IsCache
 	}
 	return false
 }
@@ -2055,14 +2065,15 @@ var File_consensus_proto protoreflect.FileDescriptor
 const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x0fconsensus.proto\x12\x10causal.consensus\x1a\n" +
-	"raft.proto\"\x9d\x01\n" +
+	"raft.proto\"\xb8\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x15\n" +
-	"\x06is_new\x18\x06 \x01(\bR\x05isNew\"\x94\x03\n" +
+	"\x06is_new\x18\x06 \x01(\bR\x05isNew\x12\x19\n" +
+	"\bis_cache\x18\a \x01(\bR\aisCache\"\x94\x03\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +

@@ -140,6 +140,9 @@ func (c collection) findPinned(ctx context.Context, objects []blobstore.Object) 
 		return nil, err
 	}
 	for _, address := range s.peers.GetCluster().Peers {
+		if s.peers.GetCluster().IsCache(address.Name) {
+			continue // It shares no store, also if its store id is unknown.
+		}
 		if peerStoreID := s.stores.GetStoreID(address.Name); peerStoreID != storeID && peerStoreID != "" {
 			continue
 		}

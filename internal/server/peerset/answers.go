@@ -22,19 +22,19 @@ func (a Answers) HasAnswered(name string) bool {
 // JoinErrors returns the errors of all members.
 func (a Answers) JoinErrors() error { return errors.Join(slices.Collect(maps.Values(a))...) }
 
-// AwaitsReachable reports whether a reachable member has yet to reply.
+// AwaitsReachable reports whether a reachable member other than a cache replica has yet to reply.
 func (a Answers) AwaitsReachable(status consensus.Status) bool {
 	return slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
 		_, hasReplied := a[member.Name]
-		return member.IsReachable && !hasReplied
+		return member.IsReachable && !hasReplied && member.Role != consensus.RoleCache
 	})
 }
 
 // ListSilent returns the members that may have objects, and that failed or did not reply. It omits an
-// unreachable learner, which may never have started.
+// unreachable learner, which may never have started, and a cache replica, on which no object depends.
 func (a Answers) ListSilent(status consensus.Status) (names []string) {
 	for _, member := range status.Members {
-		if !a.HasAnswered(member.Name) && (member.IsReachable || !member.IsLearner) {
+		if !a.HasAnswered(member.Name) && (member.IsReachable || !member.IsLearner) && member.Role != consensus.RoleCache {
 			names = append(names, member.Name)
 		}
 	}

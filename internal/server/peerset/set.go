@@ -143,6 +143,11 @@ func (s *Set) GetCluster() Cluster {
 // GetMajoritySize returns the number of voters that make a majority.
 func (c Cluster) GetMajoritySize() int { return len(c.Voters)/2 + 1 }
 
+// IsCache reports whether the member called name is a cache replica.
+func (c Cluster) IsCache(name string) bool {
+	return FindMember(c.Members, name).Role == consensus.RoleCache
+}
+
 // CountVoters returns 1 if the replica called name is a voter, and otherwise 0.
 func (c Cluster) CountVoters(name string) int {
 	if c.Voters[name] {

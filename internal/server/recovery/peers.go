@@ -112,6 +112,7 @@ func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
 	for _, report := range reports {
 		switch {
 		case report.LastIndex == 0 || survivor.HasReplaced(report.ClusterID):
+		case report.Role == consensus.RoleCache: // Run refuses it, so its later log must not block every other replica.
 		case survivor.Table == nil:
 			if report.LastIndex >= best.LastIndex {
 				best = report

@@ -102,6 +102,11 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, survivor.Close()) }()
 	previous := survivor.ListMembers()
+	if slices.ContainsFunc(previous, func(member consensus.Member) bool {
+		return member.Name == j.Settings.Name && member.Role == consensus.RoleCache
+	}) {
+		return newCacheError(j.Settings.Name)
+	}
 	if len(previous) == 0 {
 		for _, seed := range j.Settings.Peer.GetSeeds() {
 			voter := consensus.Member{Name: seed.Name, Address: seed.HostPort, Role: consensus.RoleVoter}
@@ -130,6 +135,11 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 	})
 }
 
+func newCacheError(name string) error {
+	return fmt.Errorf("replica %s is a cache replica, which lacks most LFS objects: run this command at a voter or a read replica, "+
+		"or restore a backup", name)
+}
+
 // addSeeds returns members and, without a role, the seeds that have another name or address. Those may have joined or
 // moved after the end of the survivor's log.
 func addSeeds(members []consensus.Member, seeds []peer.Address) []consensus.Member {
@@ -150,7 +160,7 @@ func replaceVoters(previous, voters []consensus.Member) []consensus.Member {
 	members := slices.Clone(voters)
 	for _, member := range previous {
 		isListed := slices.ContainsFunc(voters, func(voter consensus.Member) bool { return voter.Name == member.Name })
-		if member.Role == consensus.RoleReader && !isListed {
+		if member.Role != consensus.RoleVoter && !isListed {
 			members = append(members, member)
 		}
 	}
