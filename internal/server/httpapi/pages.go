@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path"
 
+	"causal.example/causal/internal/server/browse"
 	"causal.example/causal/internal/server/webui"
 )
 
@@ -13,6 +14,7 @@ import (
 func (h *Handler) listPageRoutes() []route {
 	pages := webui.New(webui.Config{
 		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger,
+		Browse:    browse.New(h.config.Database, h.config.Objects),
 		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus,
 	})
 	servePage := func(call *exchange) error {
@@ -26,7 +28,14 @@ func (h *Handler) listPageRoutes() []route {
 			})
 		})
 	}
+	// A transfer lasts as long as its client needs, so it takes no rendering slot. Package browse limits its work.
+	serveTransfer := func(call *exchange) error {
+		pages.ServeHTTP(call, call.request.WithContext(call.ctx))
+		return nil
+	}
 	return []route{
+		{webui.DownloadPattern, accessDelegated, h.gates.page, serveTransfer},
+		{webui.PreviewPattern, accessDelegated, h.gates.page, serveTransfer},
 		{webui.Root, accessDelegated, h.gates.page, servePage},
 		{"GET /{$}", accessDelegated, h.gates.page, adaptHandler(webui.NewRootRedirect(http.StatusFound))},
 		// The redirect that http.ServeMux would add ignores X-Forwarded-Prefix.

@@ -5,9 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"net/url"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -18,37 +16,15 @@ import (
 // Each action has a confirmation page. Its form names the lock id or the head
 // that the page showed, so a form that is posted late cannot undo newer work.
 
-var errLockGone = api.Refusef(api.CodeNotFound, "That lock has already been released.")
-
-func (s *site) confirmRelease(v *visit) (err error) {
-	lockID := v.getField("id")
-	if lockID == "" {
-		return api.Refusef(api.CodeInvalid, "Parameter id must name a lock.")
-	}
-	var lock *api.Lock
-	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{ID: lockID}, func(listing repo.LockListing) error {
-		for file := range listing.Files {
-			lock = file.RenderLock(file.Scope)
+// confirmAgainOnRefusal answers a refused action with its confirmation page, which keeps the typed reason.
+func confirmAgainOnRefusal(act, confirm func(*visit) error) func(*visit) error {
+	return func(v *visit) error {
+		err := act(v)
+		if err == nil || v.showRefusal(err) == nil && confirm(v) == nil {
 			return nil
 		}
-		return errLockGone
-	})
-	if err != nil {
 		return err
 	}
-	return v.render("release", "Release this lock?", struct {
-		*api.Lock
-		Filter, LocksLink string
-	}{lock, v.getField("filter"), formatLink("locks", v.listFilterPairs()...)})
-}
-
-// listFilterPairs returns the query of the lock page from which a release began.
-func (v *visit) listFilterPairs() (queryPairs []string) {
-	filter, _ := url.ParseQuery(v.getField("filter")) // The valid parameters suffice.
-	for _, name := range []string{"q", "user", "branch", "scope", "age", "order", "page"} {
-		queryPairs = append(queryPairs, name, filter.Get(name))
-	}
-	return queryPairs
 }
 
 // getConfirmedRequest gives a form that is posted twice its first outcome.
@@ -57,20 +33,6 @@ func (v *visit) getConfirmedRequest() repo.Request {
 	request, id := v.identity, v.getField("request")
 	request.RequestID = hex.EncodeToString([]byte(id[:min(len(id), maxRequestIDLength/2)]))
 	return request
-}
-
-func (s *site) releaseLock(v *visit) error {
-	request := api.ReleaseRequest{LockIDs: []string{v.getField("id")}, Force: true, Reason: strings.TrimSpace(v.getField("reason"))}
-	reply, err := s.Repo.Release(v.ctx, v.getConfirmedRequest(), request)
-	if err != nil {
-		return err
-	}
-	if len(reply.Released) == 0 {
-		return errLockGone
-	}
-	v.setNotice("released")
-	v.redirectTo("locks", v.listFilterPairs()...)
-	return nil
 }
 
 func (s *site) confirmRetract(v *visit) error {
@@ -90,11 +52,20 @@ func (s *site) confirmRetract(v *visit) error {
 	if err != nil {
 		return err
 	}
+	var rows []*editRow
+	for _, link := range slices.Backward(links[firstIndex:min(firstIndex+rowsPerPage, len(links))]) {
+		rows = append(rows, &editRow{Link: link, Scope: overview.Scope})
+	}
+	if err := s.describeEdits(v, rows); err != nil {
+		return err
+	}
+	request.Reason = v.getField("reason")
 	return v.render("retract", "Retract these edits?", struct {
 		api.RetractRequest
+		Rows   []*editRow
 		Voided []api.VoidedEdits
 		Digest string
-	}{request, voided, digest})
+	}{request, rows, voided, digest})
 }
 
 // previewRetract returns all edits that request voids, with those of sidecars and of the other halves of moves, and a digest of them.
@@ -111,7 +82,7 @@ func (s *site) previewRetract(v *visit, request api.RetractRequest) (voided []ap
 func (s *site) retractLinks(v *visit) error {
 	request := api.RetractRequest{
 		Scope: v.getField("scope"), Path: v.getField("path"), Revision: v.getField("revision"),
-		ExpectedHead: cmp.Or(v.getField("head"), v.getField("revision")), Reason: strings.TrimSpace(v.getField("reason")),
+		ExpectedHead: cmp.Or(v.getField("head"), v.getField("revision")), Reason: v.getTrimmedField("reason"),
 	}
 	if request.Reason == "" && v.page.role >= state.RoleWrite {
 		return explain.RefuseBlankReason()

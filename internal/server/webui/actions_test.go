@@ -46,6 +46,7 @@ func TestRetractPageShowsBothHalvesOfAMoveAndItsNoticeAppearsOnce(t *testing.T) 
 
 	b := s.signIn("admin", s.getPageURL("a", "chain?scope=default&path="+mapPath))
 	b.requireTextContains("#lane-selection", "Other branches can be behind")
+	b.requireText(".move", "Moved to "+destination)
 	b.navigate(http.StatusOK, click("tbody .action"))
 	b.requireText("li li", mapPath+" | "+destination)
 
@@ -53,6 +54,7 @@ func TestRetractPageShowsBothHalvesOfAMoveAndItsNoticeAppearsOnce(t *testing.T) 
 	bob.CommitFile(destination, "an edit that the page has not shown")
 	bob.RunGit("push", "-o", "unlock")
 	b.navigate(http.StatusConflict, typeInto("reason", "Wrong name"), click("#confirm"))
+	require.Equal(t, "Wrong name", b.evaluateScript(`document.querySelector("[name=reason]").value`))
 
 	b.navigate(http.StatusOK, chromedp.Navigate(s.getPageURL("a", "chain?scope=default&path="+destination)))
 	b.navigate(http.StatusOK, click("tbody .action"))

@@ -10,12 +10,15 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/testing/testcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "save a screenshot of each page to this directory")
+
+const phoneWidth, desktopWidth, windowHeight = 375, 1280, 880
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
@@ -37,7 +40,7 @@ func startBrowser(t *testing.T) *browser {
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { cancelTab(); cancelAllocator(); cancelTimeout() })
 	b := &browser{t, ctx}
-	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 880)))
+	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(desktopWidth, windowHeight)))
 	return b
 }
 
@@ -90,17 +93,41 @@ func (b *browser) requireTextContains(selector string, expectedParts ...string) 
 	}
 }
 
-// checkLayout fails if the style sheet was blocked or the page is wider than
-// the window, and saves a screenshot if the test was asked to.
+// checkLayout fails if, on a desktop or a phone, the style sheet was blocked, the page is wider than the
+// window, or a control is outside it. It saves screenshots if the test was asked to.
 func (b *browser) checkLayout(screenshotName string) {
 	b.t.Helper()
-	const script = `getComputedStyle(document.body).margin + " " + (document.documentElement.scrollWidth <= innerWidth)`
-	if actual := b.evaluateScript(script); actual != "0px true" {
-		b.t.Fatalf("%s: body margin and fit = %q, expected 0px true", screenshotName, actual)
+	const script = `getComputedStyle(document.body).margin + " " + (document.documentElement.scrollWidth <= innerWidth) + " " + innerWidth +
+		Array.from(document.querySelectorAll("nav a, button, select, input, .button, .action, .download"))
+			.filter(control => control.getBoundingClientRect().left < 0 || control.getBoundingClientRect().right > innerWidth)
+			.map(control => control.outerHTML).join()`
+	for _, width := range []int64{phoneWidth, desktopWidth} {
+		require.NoError(b.t, chromedp.Do(b.ctx, chromedp.EmulateViewport(width, windowHeight)))
+		require.Equal(b.t, fmt.Sprint("0px true ", width), b.evaluateScript(script), "%s: body margin, fit, width and hidden controls", screenshotName)
+		if *screenshotDirectory != "" {
+			image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+			require.NoError(b.t, err)
+			require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", screenshotName, width)), image, 0o600))
+		}
 	}
-	if *screenshotDirectory != "" {
-		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
-		require.NoError(b.t, err)
-		require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, screenshotName+".png"), image, 0o600))
+}
+
+// tabTo presses Tab until an element that matches selector has the focus.
+func (b *browser) tabTo(selector string) {
+	b.t.Helper()
+	const maxPressCount = 100
+	for range maxPressCount {
+		if b.evaluateScript(fmt.Sprintf(`String(document.activeElement.matches(%q))`, selector)) == "true" {
+			return
+		}
+		require.NoError(b.t, chromedp.Do(b.ctx, chromedp.KeyEvent(kb.Tab)))
 	}
+	b.t.Fatalf("%d presses of Tab did not reach %s", maxPressCount, selector)
+}
+
+// pressKeys tabs to selector and types keys, which end in a page load with expectedStatus.
+func (b *browser) pressKeys(expectedStatus int, selector, keys string) {
+	b.t.Helper()
+	b.tabTo(selector)
+	b.navigate(expectedStatus, chromedp.KeyEvent(keys))
 }

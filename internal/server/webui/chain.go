@@ -1,12 +1,15 @@
 package webui
 
 import (
+	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/server/browse"
 	"causal.example/causal/internal/server/repo"
 )
 
@@ -45,13 +48,20 @@ type node struct {
 
 type edge struct{ Path, Class string }
 
-type linkRow struct {
-	api.Link
-	IsHead, IsOnTrunk bool
+// chainPage shows a file's version on one branch, and its edits.
+type chainPage struct {
+	repo.ChainOverview
+	// Branch is the requested one, or else the trunk. Current is zero if the server no longer has it.
+	Branch  string
+	Current browse.Version
+	Crumbs  []crumb
+	Diagram *diagram
+	Rows    []*editRow
+	Pager   pager
 }
 
 func (s *site) getChainOverview(v *visit) (overview repo.ChainOverview, err error) {
-	query := repo.ChainQuery{Scope: v.getField("scope"), Path: v.getField("path")}
+	query := repo.ChainQuery{Scope: v.getField("scope"), Branch: v.getField("branch"), Path: v.getField("path")}
 	overview, v.page.IsStale, err = s.Repo.GetChainOverview(v.ctx, v.identity, query, maxDrawnLinks)
 	return overview, err
 }
@@ -61,27 +71,57 @@ func (s *site) showChain(v *visit) error {
 	if err != nil {
 		return err
 	}
-	pageNumber, err := v.getPageNumber()
+	pageNumber, err := v.getPageNumber(maxPageNumber)
 	if err != nil {
 		return err
 	}
-	content := struct {
-		repo.ChainOverview
-		Diagram *diagram
-		Rows    []linkRow
-		Pager   pager
-	}{ChainOverview: overview}
+	content := chainPage{ChainOverview: overview}
+	if err := s.describeCurrentVersion(v, &content); err != nil {
+		return err
+	}
 	if overview.Base != nil {
 		links := slices.Insert(overview.Links, 0, *overview.Base)
 		headIndex := findHeadIndex(links)
 		content.Diagram = drawChain(links, overview.Branches)
-		rows := make([]linkRow, 0, len(links))
+		rows := make([]*editRow, 0, len(links))
 		for _, link := range slices.Backward(links) {
-			rows = append(rows, linkRow{link, link.Index == headIndex, !link.Void && link.Index <= max(0, overview.Branches[0].Position)})
+			rows = append(rows, &editRow{
+				Link: link, Scope: overview.Scope, IsHead: link.Index == headIndex,
+				IsOnTrunk: !link.Void && link.Index <= max(0, overview.Branches[0].Position),
+			})
 		}
 		content.Rows, content.Pager = selectPage(v, pageNumber, rows, len(rows))
 	}
+	if err := cmp.Or(s.describeEdits(v, content.Rows), s.offerRetracts(v, content.Rows)); err != nil {
+		return err
+	}
 	return v.render("chain", overview.Path, content)
+}
+
+func (s *site) describeCurrentVersion(v *visit, content *chainPage) error {
+	if content.Branch = v.getField("branch"); content.Branch == "" {
+		scopes, _, err := s.Repo.ListScopes(v.ctx, v.identity)
+		if err != nil {
+			return err
+		}
+		content.Branch = findTrunk(scopes, content.Scope)
+	}
+	branch, err := s.getBranch(v, content.Branch)
+	if api.GetCode(err) == api.CodeNotFound {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	versions, err := s.Browse.DescribeVersions(v.ctx, v.getBrowseRequest(), []browse.VersionID{{Revision: branch.Tip, Path: content.Path}})
+	if err != nil {
+		return err
+	}
+	if content.Current = versions[0]; content.Current.Exists {
+		directory, _ := path.Split(content.Path)
+		content.Crumbs = listCrumbs(content.Branch, directory)
+	}
+	return nil
 }
 
 // findHeadIndex returns the index of the last link that is not void.

@@ -5,11 +5,9 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -25,26 +23,12 @@ const (
 	orderNewest = "newest"
 )
 
-type ageOption struct {
-	Value, Label string
-	age          time.Duration
-}
-
-var ageOptions = []ageOption{
-	{"", "Any age", 0}, {"1h", "Over 1 hour", time.Hour}, {"1d", "Over 1 day", day}, {"7d", "Over 7 days", oldLockAge}, {"30d", "Over 30 days", 30 * day},
-}
-
-// lockSearch is the filter form of the lock page.
-type lockSearch struct {
-	Text, User, Branch, Scope, Age, Order string
-}
-
 type holderCount struct {
 	Name  string
 	Count int
 }
 
-// lockSummary describes the locks that match a lockSearch.
+// lockSummary describes the locks that match a searchForm.
 type lockSummary struct {
 	MatchCount, HolderCount, BranchCount, OldCount int
 	TopHolders                                     []holderCount
@@ -58,23 +42,20 @@ type lockRow struct {
 }
 
 func (s *site) showLocks(v *visit) error {
-	getTrimmed := func(name string) string { return strings.TrimSpace(v.getField(name)) }
-	search := lockSearch{
-		Text: getTrimmed("q"), User: strings.ToLower(getTrimmed("user")), Branch: state.GetBranchName(getTrimmed("branch")),
-		Scope: getTrimmed("scope"), Age: getTrimmed("age"), Order: getTrimmed("order"),
-	}
-	pageNumber, err := v.getPageNumber()
+	search := parseSearch(v.request.Form)
+	pageNumber, err := v.getPageNumber(maxPageNumber)
 	if err != nil {
 		return err
 	}
 	content := struct {
 		lockSummary
-		Search     lockSearch
-		Filter     string
-		AgeOptions []ageOption
+		Search searchForm
+		Filter string
+		// CanRelease reports a row that the user may release.
+		CanRelease bool
 		Rows       []lockRow
 		Pager      pager
-	}{Search: search, Filter: v.request.URL.RawQuery, AgeOptions: ageOptions}
+	}{Search: search, Filter: v.request.URL.RawQuery}
 
 	now := time.Now()
 	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing repo.LockListing) (err error) {
@@ -88,25 +69,23 @@ func (s *site) showLocks(v *visit) error {
 	files, content.Pager = selectPage(v, pageNumber, content.leadingFiles, content.MatchCount)
 	for _, file := range files {
 		content.Rows = append(content.Rows, lockRow{file.RenderLock(file.Scope), now.Sub(file.Lock.Time) >= oldLockAge})
+		content.CanRelease = content.CanRelease || v.page.CanUndo(file.Lock.Holder)
 	}
 	return v.render("locks", "Locks", content)
 }
 
-// summarizeLocks makes one pass over files, which are in path order and already
-// filtered by scope and user, in memory proportional to leadingCount.
-func (s lockSearch) summarizeLocks(files iter.Seq[*state.VersionedFile], leadingCount int, now time.Time) (summary lockSummary, err error) {
-	ageIndex := slices.IndexFunc(ageOptions, func(option ageOption) bool { return option.Value == s.Age })
-	if ageIndex < 0 {
-		return summary, api.Refusef(api.CodeInvalid, "Age %.20q is not one of 1h, 1d, 7d and 30d.", s.Age)
+// summarizeLocks makes one pass over files, which are in path order, in memory proportional to leadingCount.
+func (f searchForm) summarizeLocks(files iter.Seq[*state.VersionedFile], leadingCount int, now time.Time) (summary lockSummary, err error) {
+	matcher, err := f.newMatcher(now)
+	if err != nil {
+		return summary, err
 	}
-	newestTime, oldTime := now.Add(-ageOptions[ageIndex].age), now.Add(-oldLockAge)
-	words := strings.Fields(string(filekey.FromPath(s.Text)))
-	leading := leadingFiles{limit: leadingCount, order: s.Order}
+	oldTime := now.Add(-oldLockAge)
+	leading := leadingFiles{limit: leadingCount, order: f.Order}
 	countByHolder, branches := map[string]int{}, map[string]struct{}{}
 	for file := range files {
 		lock := file.Lock
-		if s.Branch != "" && lock.Branch != s.Branch || s.Age != "" && lock.Time.After(newestTime) ||
-			slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(string(file.Key), word) }) {
+		if !matcher.matchLock(file) {
 			continue
 		}
 		summary.MatchCount++

@@ -31,7 +31,7 @@ func TestTheLeadingLocksMatchAFullSort(t *testing.T) {
 	now := time.Now()
 	files := generateLocks(5000, now)
 	for order, direction := range map[string]int{"": 0, orderOldest: 1, orderNewest: -1} {
-		summary, err := lockSearch{Age: "1d", Order: order}.summarizeLocks(slices.Values(files), rowsPerPage, now)
+		summary, err := searchForm{Age: "1d", Order: order}.summarizeLocks(slices.Values(files), rowsPerPage, now)
 		require.NoError(t, err)
 
 		expected := slices.DeleteFunc(slices.Clone(files), func(file *state.VersionedFile) bool { return now.Sub(file.Lock.Time) < day })
@@ -45,7 +45,7 @@ func TestTheLeadingLocksMatchAFullSort(t *testing.T) {
 func BenchmarkSummarize500000Locks(b *testing.B) {
 	files := generateLocks(500_000, time.Now())
 	for b.Loop() {
-		if _, err := (lockSearch{Text: "props", Order: orderOldest}).summarizeLocks(slices.Values(files), rowsPerPage, time.Now()); err != nil {
+		if _, err := (searchForm{Text: "props", Order: orderOldest}).summarizeLocks(slices.Values(files), rowsPerPage, time.Now()); err != nil {
 			b.Fatal(err)
 		}
 	}

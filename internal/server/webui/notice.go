@@ -10,7 +10,12 @@ const (
 	noticeLifetimeSeconds = 30
 )
 
-var notices = map[string]string{"released": "The lock was released.", "retracted": "The edits were retracted."}
+var notices = map[string]string{
+	"released":      "The lock was released.",
+	"released-many": "The locks were released.",
+	"released-rest": "Some of the locks had already been released. The others are released now.",
+	"retracted":     "The edits were retracted.",
+}
 
 // setNotice selects the notice of the browser's next page by its key in notices.
 func (v *visit) setNotice(key string) { v.setNoticeCookie(key, noticeLifetimeSeconds) }

@@ -127,6 +127,7 @@ func TestALeadFindsAndReleasesALock(t *testing.T) {
 	b.checkLayout("signin")
 	b.navigate(http.StatusUnauthorized, typeInto("user", "admin"), typeInto("token", "wrong"), click("#sign-in"))
 	b.requireTextContains("[role=alert]", "wrong")
+	require.Equal(t, "admin", b.evaluateScript(`document.querySelector("[name=user]").value`))
 }
 
 func TestPagesStayBelowTheForwardedPrefix(t *testing.T) {
@@ -172,7 +173,7 @@ func TestALeadFollowsAChainAndRetractsItsHead(t *testing.T) {
 	s.pushEdit("carol", "design/quests", "art/props")
 	b.navigate(http.StatusOK, chromedp.Reload())
 	b.checkLayout("unlanded")
-	b.requireTextContains("tbody", mapPath, "carol design/quests main")
+	b.requireTextContains("tbody", mapPath, "carol", "design/quests main")
 
 	b.navigate(http.StatusOK, click(".action"))
 	b.checkLayout("retract")

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/browse"
+	"causal.example/causal/internal/server/repo"
 )
 
 func (s *site) showRepositories(v *visit) error {
@@ -17,13 +21,42 @@ func (s *site) showRepositories(v *visit) error {
 	return v.render("repositories", "Repositories", list.Repositories)
 }
 
+type unlandedRow struct {
+	editRow
+	Trunk string
+	Lock  *api.Lock
+}
+
 func (s *site) showUnlandedHeads(v *visit) error {
+	var content struct {
+		Search searchForm
+		Rows   []*unlandedRow
+		Pager  pager
+	}
+	content.Search = parseSearch(v.request.Form)
+	matcher, searchErr := content.Search.newMatcher(time.Now())
+	pageNumber, pageErr := v.getPageNumber(maxPageNumber)
+	if err := cmp.Or(searchErr, pageErr); err != nil {
+		return err
+	}
 	heads, isStale, err := s.Repo.ListUnlandedHeads(v.ctx, v.identity)
 	if err != nil {
 		return err
 	}
 	v.page.IsStale = isStale
-	return renderTable(v, "unlanded", "Unlanded heads", heads)
+	heads = slices.DeleteFunc(heads, func(head repo.UnlandedHead) bool {
+		return !matcher.matchFile(head.Key, head.Head.Author, head.Head.Branch, head.Scope, head.Head.Time)
+	})
+	heads, content.Pager = selectPage(v, pageNumber, heads, len(heads))
+	var edits []*editRow
+	for _, head := range heads {
+		row := &unlandedRow{editRow{Link: *head.Head, Scope: head.Scope}, head.Trunk, head.Lock}
+		content.Rows, edits = append(content.Rows, row), append(edits, &row.editRow)
+	}
+	if err := cmp.Or(s.describeEdits(v, edits), s.offerRetracts(v, edits)); err != nil {
+		return err
+	}
+	return v.render("unlanded", "Unlanded edits", content)
 }
 
 func (s *site) showContendedFiles(v *visit) error {
@@ -45,37 +78,29 @@ func (s *site) showDivergedRefs(v *visit) error {
 	return renderTable(v, "diverged", "Diverged refs", list.Refs)
 }
 
-// showAuditLog pages by sequence number, and within one command by a row count:
-// an offboarding can write thousands of entries under one sequence number.
-// A position past the end shows the oldest entries.
 func (s *site) showAuditLog(v *visit) error {
 	beforeSequence, beforeErr := strconv.ParseUint(cmp.Or(v.getField("before"), "0"), 10, 64)
 	skippedCount, skipErr := strconv.ParseUint(cmp.Or(v.getField("skip"), "0"), 10, 30)
 	if cmp.Or(beforeErr, skipErr) != nil {
 		return api.Refusef(api.CodeInvalid, "Parameters before and skip must be non-negative integers.")
 	}
-	log, isStale, err := s.Repo.ListAudit(v.ctx, v.identity, beforeSequence, int(skippedCount)+rowsPerPage+1)
+	search := parseSearch(v.request.Form)
+	filter := browse.AuditFilter{
+		Words: browse.ParseWords(search.Text), User: search.User, Action: strings.Join(strings.Fields(strings.ToLower(search.Action)), "_"),
+	}
+	cursor := browse.AuditCursor{BeforeSequence: beforeSequence, SkipCount: int(skippedCount)}
+	log, isStale, err := s.Browse.SearchAudit(v.ctx, v.getBrowseRequest(), filter, cursor, rowsPerPage)
 	if err != nil {
 		return err
 	}
-	start := int(skippedCount)
-	if start >= len(log.Entries) {
-		log, isStale, err = s.Repo.ListOldestAudit(v.ctx, v.identity, rowsPerPage)
-		if err != nil {
-			return err
-		}
-		start = 0
-	}
 	v.page.IsStale = isStale
-	end := start + rowsPerPage
 	content := struct {
+		Search    searchForm
 		Entries   []api.AuditEntry
 		OlderLink string
-	}{Entries: log.Entries[start:min(end, len(log.Entries))]}
-	if end < len(log.Entries) {
-		sequence := log.Entries[end].Sequence
-		shownCount := end - slices.IndexFunc(log.Entries, func(entry api.AuditEntry) bool { return entry.Sequence == sequence })
-		content.OlderLink = formatLink("audit", "before", strconv.FormatUint(sequence+1, 10), "skip", strconv.Itoa(shownCount))
+	}{Search: search, Entries: log.Entries}
+	if next := log.Next; next != nil {
+		content.OlderLink = "audit" + v.formatVariantLink("before", strconv.FormatUint(next.BeforeSequence, 10), "skip", strconv.Itoa(next.SkipCount))
 	}
 	return v.render("audit", "Audit log", content)
 }

@@ -74,7 +74,7 @@ func showSignIn(v *visit, cause *api.Refusal) error {
 	if !strings.Contains(v.request.Header.Get("Accept"), "text/html") {
 		v.writer.Header().Set("WWW-Authenticate", `Basic realm="causal", charset="UTF-8"`)
 	}
-	form := struct{ Next, Problem string }{Next: v.getField("next")}
+	form := struct{ Next, User, Problem string }{Next: v.getField("next"), User: v.request.PostForm.Get("user")}
 	if v.request.Method == http.MethodGet {
 		form.Next = v.request.URL.RequestURI()
 	} else if v.request.PathValue("repository") != "" {

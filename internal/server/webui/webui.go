@@ -1,11 +1,12 @@
-// Package webui serves the pages below /ui/ for producers and leads.
+// Package webui serves the pages below /ui/ for artists and leads.
 //
 // Pages are rendered on the server and have no scripts. Invariants:
 //
 //  1. A request without a session or Basic credentials gets only the sign-in form.
-//  2. Every query and action goes through package repo, which checks the role.
+//  2. requireUser checks the read role before any handler of a repository, and package repo the role of each action.
 //  3. Only a same-origin POST changes state.
 //  4. Users' text reaches a page only through html/template.
+//  5. A user's file is served only as an opaque attachment, or as a PNG that this server has encoded.
 package webui
 
 import (
@@ -20,6 +21,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/accounts"
+	"causal.example/causal/internal/server/browse"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -31,13 +33,14 @@ const (
 	repositoryRoot = Root + "{repository}/"
 
 	// maxFormSize is the limit on a posted form in bytes.
-	maxFormSize = 64 << 10
+	maxFormSize = 128 << 10
 )
 
 // Config lists what the pages are built on.
 type Config struct {
 	Accounts  *accounts.Service
 	Repo      *repo.Service
+	Browse    *browse.Service
 	GetStatus func() consensus.Status
 	// GetClusterStatus is GetStatus, with a peer's view of the members if this replica has failed.
 	GetClusterStatus func(context.Context) consensus.Status
@@ -80,6 +83,9 @@ func (s *site) listRoutes() map[string]func(*visit) error {
 		"GET " + Root + "{$}":                 s.showRepositories,
 		"GET " + Root + "{repository}":        redirectToLocks,
 		"GET " + repositoryRoot + "{$}":       redirectToLocks,
+		"GET " + repositoryRoot + "files":     s.showFiles,
+		DownloadPattern:                       s.downloadFile,
+		PreviewPattern:                        s.showPreview,
 		"GET " + repositoryRoot + "locks":     s.showLocks,
 		"GET " + repositoryRoot + "chain":     s.showChain,
 		"GET " + repositoryRoot + "unlanded":  s.showUnlandedHeads,
@@ -88,9 +94,9 @@ func (s *site) listRoutes() map[string]func(*visit) error {
 		"GET " + repositoryRoot + "audit":     s.showAuditLog,
 		"GET " + repositoryRoot + "replicas":  s.showReplicas,
 		"GET " + repositoryRoot + "release":   s.confirmRelease,
-		"POST " + repositoryRoot + "release":  s.releaseLock,
+		"POST " + repositoryRoot + "release":  confirmAgainOnRefusal(s.releaseLocks, s.confirmRelease),
 		"GET " + repositoryRoot + "retract":   s.confirmRetract,
-		"POST " + repositoryRoot + "retract":  s.retractLinks,
+		"POST " + repositoryRoot + "retract":  confirmAgainOnRefusal(s.retractLinks, s.confirmRetract),
 		"POST " + Root + "sign-out":           s.signOut,
 		Root:                                  refuseUnknownPage,
 	}
@@ -107,6 +113,18 @@ type visit struct {
 }
 
 func (v *visit) getField(name string) string { return v.request.Form.Get(name) }
+
+func (v *visit) getTrimmedField(name string) string { return strings.TrimSpace(v.getField(name)) }
+
+// showRefusal makes the next render show a refusal above its content, with the refusal's status. It returns any other error.
+func (v *visit) showRefusal(err error) error {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || refusal.Code == api.CodeUnauthenticated {
+		return err
+	}
+	v.page.Problem, v.page.status = refusal.Message, refusal.Code.GetHTTPStatus()
+	return nil
+}
 
 // redirectTo sends the browser to a page of the repository. queryPairs alternates names and values.
 func (v *visit) redirectTo(pageName string, queryPairs ...string) {
@@ -154,11 +172,11 @@ func (s *site) showError(v *visit, err error) {
 		}
 		refusal = api.Refusef(api.CodeInternal, "This replica failed to build the page. Its log has the cause.")
 	}
-	v.page.status = refusal.Code.GetHTTPStatus()
+	v.page.Problem, v.page.status = "", refusal.Code.GetHTTPStatus()
 	if refusal.Code == api.CodeUnauthenticated {
 		err = showSignIn(v, refusal)
 	} else {
-		err = v.render("error", http.StatusText(v.page.status), refusal)
+		err = v.render("error", http.StatusText(v.page.status), struct{ Message, Reason string }{refusal.Message, v.request.PostForm.Get("reason")})
 	}
 	if err != nil {
 		http.Error(v.writer, refusal.Message, v.page.status)
