@@ -12,7 +12,6 @@ import (
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -76,7 +75,7 @@ func readEffectiveAttributes(ctx context.Context, repo *gitrepo.Repository, path
 
 // storeLFSContent stores the object that file points to as a blob.
 func storeLFSContent(ctx context.Context, repo *gitrepo.Repository, file lfsfiles.PointerFile) (oid.ID, error) {
-	pointer, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+	pointer, err := repo.Objects.ReadBlob(file.ID)
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -103,7 +103,7 @@ func isTextConflict(repo *gitrepo.Repository, written gitrepo.File) bool {
 	if committed, err := repo.LookUpFile(repo.Head, written.Path); err != nil || committed == written || !written.Mode.IsRegular() {
 		return false
 	}
-	content, _ := repo.Objects.Read(repo.Git, written.ID, object.TypeBlob) // Without content, the file counts as an edit.
+	content, _ := repo.Objects.ReadBlob(written.ID) // Without content, the file counts as an edit.
 	return snapshot.HasConflictMarkers(bytes.NewReader(content))
 }
 

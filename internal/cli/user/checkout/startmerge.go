@@ -73,7 +73,7 @@ func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, 
 		if !file.Mode.IsBlob() {
 			continue
 		}
-		content, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+		content, err := repo.Objects.ReadBlob(file.ID)
 		if err != nil {
 			return oid.Zero, nil, err
 		}

@@ -3,47 +3,64 @@ package gitrepo
 import (
 	"context"
 	"slices"
-	"strings"
 
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
+// ListCommits runs "git rev-list" with arguments, parents first. It is for the selections that Ancestry does not have, such as by path.
 func (repo *Repository) ListCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {
-	// With a commit graph, this order is four times slower when it excludes thousands of branches.
-	git := repo.Git.WithSetting("core.commitGraph", "false")
-	return ReadIDs(ctx, git, append([]string{"rev-list", "--topo-order", "--reverse"}, arguments...)...)
+	return ReadIDs(ctx, repo.Git, append([]string{"rev-list", "--topo-order", "--reverse"}, arguments...)...)
 }
 
-// FindMergeBase returns a best common ancestor, or zero if there is none.
-func (repo *Repository) FindMergeBase(ctx context.Context, left, right oid.ID) (oid.ID, error) {
-	return ReadID(ctx, repo.Git, "merge-base", left.String(), right.String())
+// ListRange returns the ancestors of tip that excluded lacks, parents first. excluded may be zero.
+func (repo *Repository) ListRange(excluded, tip oid.ID) ([]oid.ID, error) {
+	return repo.Ancestry.ListCommits([]oid.ID{tip}, slices.DeleteFunc([]oid.ID{excluded}, oid.ID.IsZero))
 }
 
-// ListMissingCommits returns those of commits that are not in the clone. Unlike
-// most git commands it does not make a partial clone download them.
-func (repo *Repository) ListMissingCommits(ctx context.Context, commits ...oid.ID) ([]oid.ID, error) {
-	var input strings.Builder
-	for _, commit := range commits {
-		input.WriteString(commit.String() + "\n")
+// SelectMerges returns those of commits that have several parents.
+func (repo *Repository) SelectMerges(commits []oid.ID) (merges []oid.ID, err error) {
+	for _, id := range commits {
+		commit, err := repo.Objects.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if len(commit.Parents) > 1 {
+			merges = append(merges, id)
+		}
 	}
-	found, err := ReadIDs(ctx, repo.Git.WithInput(input.String()), "rev-list", "--missing=allow-any", "--ignore-missing", "--no-walk", "--stdin")
-	isPresent := make(map[oid.ID]bool, len(found))
-	for _, commit := range found {
-		isPresent[commit] = true
-	}
-	return slices.DeleteFunc(slices.Clone(commits), func(commit oid.ID) bool { return isPresent[commit] }), err
+	return merges, nil
 }
 
-// IsAncestor reports whether descendant is, or descends from, ancestor, which
-// need not be in the clone.
-func (repo *Repository) IsAncestor(ctx context.Context, ancestor, descendant oid.ID) (bool, error) {
-	if missing, err := repo.ListMissingCommits(ctx, ancestor); len(missing) > 0 {
-		return false, err
+// DiffWithParents returns the differences of commit from each of its parents, or from the empty tree if it has none.
+func (repo *Repository) DiffWithParents(commit oid.ID) (differencesByParent [][]Difference, err error) {
+	parents, err := repo.Ancestry.ListParents(commit)
+	if len(parents) == 0 {
+		parents = []oid.ID{oid.Zero}
 	}
-	err := repo.Git.Run(ctx, "merge-base", "--is-ancestor", ancestor.String(), descendant.String())
-	if gitcli.HasExitCode(err, 1) {
-		return false, nil
+	differencesByParent = make([][]Difference, len(parents))
+	for index := 0; err == nil && index < len(parents); index++ {
+		differencesByParent[index], err = repo.Trees.Diff(parents[index], commit)
 	}
-	return err == nil, err
+	return differencesByParent, err
+}
+
+// DiffWithFirstParent returns the differences of commit from its first parent, or from the empty tree if it has none.
+func (repo *Repository) DiffWithFirstParent(commit oid.ID) ([]Difference, error) {
+	parents, err := repo.Ancestry.ListParents(commit)
+	if err != nil {
+		return nil, err
+	}
+	return repo.Trees.Diff(GetFirst(parents), commit)
+}
+
+// ListOwnPaths returns the paths at which commit differs from every parent.
+func (repo *Repository) ListOwnPaths(commit oid.ID) ([]string, error) {
+	differencesByParent, err := repo.DiffWithParents(commit)
+	paths, counts := []string{}, map[string]int{}
+	for _, difference := range slices.Concat(differencesByParent...) {
+		if counts[difference.New.Path]++; counts[difference.New.Path] == len(differencesByParent) {
+			paths = append(paths, difference.New.Path)
+		}
+	}
+	return paths, err
 }

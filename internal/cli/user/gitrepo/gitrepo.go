@@ -11,11 +11,21 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/cli/user/gitindex"
+	"causal.example/causal/internal/cli/user/gitrepo/ancestry"
+	"causal.example/causal/internal/cli/user/gitrepo/attributes"
+	"causal.example/causal/internal/cli/user/gitrepo/commits"
+	"causal.example/causal/internal/cli/user/gitrepo/objectdb"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -55,41 +65,102 @@ type Repository struct {
 
 	GitDirectory string
 	// Prefix is the starting directory relative to Root: empty or ending in "/".
-	Prefix  string
-	Objects objectReader
+	Prefix string
+	// FetchBlobs, if set, replaces "git fetch" for the absent blobs of a partial clone.
+	FetchBlobs func(ids []oid.ID) error
+	// Drafts caches, by commit, what package snapshot derives from it.
+	Drafts sync.Map
+
+	Objects  *objectdb.DB
+	Refs     *refdb.Store
+	Trees    *trees.Store
+	Ancestry *ancestry.Graph
+	Index    *gitindex.File
 }
 
-// Open returns the working copy that contains directory. The caller must close it.
+// Open returns the working copy that contains directory. It runs Git twice: for the directories and for the configuration.
 func Open(ctx context.Context, directory string) (*Repository, error) {
 	git := gitcli.Runner{Directory: directory}
 	repo := &Repository{}
-	// Starting a process costs more than any of these queries, so they overlap.
-	var queries errgroup.Group
-	queries.Go(func() (err error) { repo.Config, err = git.ReadConfig(ctx); return err })
-	queries.Go(func() (err error) { repo.Branch, err = git.Read(ctx, "branch", "--show-current"); return err })
-	if err := cmp.Or(repo.locate(ctx, git), queries.Wait()); err != nil {
+	var configRead errgroup.Group
+	configRead.Go(func() (err error) { repo.Config, err = git.ReadConfig(ctx); return err })
+	objectDirectory, indexPath, err := repo.locate(ctx, git)
+	if err := cmp.Or(err, configRead.Wait()); err != nil {
 		return nil, err
 	}
-	repo.Git, repo.Remote = NewRunner(repo.Root), repo.selectRemote()
-	return repo, nil
+	repo.Git = NewRunner(repo.Root)
+	repo.Objects = objectdb.Open(objectDirectory, repo.newLazyFetch(ctx))
+	repo.Refs = refdb.New(repo.Git, repo.GitDirectory, repo.CommonDirectory, repo.Config.Get("extensions.refstorage") == "reftable")
+	repo.Trees, repo.Ancestry = trees.New(repo.Objects), ancestry.New(repo.Objects, repo.CommonDirectory)
+	repo.Index = gitindex.NewFile(indexPath)
+	head, err := repo.Refs.ReadHead(ctx)
+	repo.Branch, repo.Head = head.Branch, head.Commit
+	repo.Remote = repo.selectRemote()
+	return repo, err
 }
 
-// locate finds the directories and HEAD.
-func (repo *Repository) locate(ctx context.Context, git gitcli.Runner) error {
-	const pathCount = 4
+// locate finds the directories.
+func (repo *Repository) locate(ctx context.Context, git gitcli.Runner) (objectDirectory, indexPath string, err error) {
+	const pathCount = 6
 	output, err := git.Read(ctx, "rev-parse", "--path-format=absolute",
-		"--show-toplevel", "--git-dir", "--git-common-dir", "--show-prefix", "--verify", "--quiet", "HEAD")
+		"--show-toplevel", "--git-dir", "--git-common-dir", "--show-prefix", "--git-path", "objects", "--git-path", "index")
 	lines := strings.Split(output, "\n")
-	// Exit code 1 means that HEAD is unborn.
-	if (err != nil && !gitcli.HasExitCode(err, 1)) || len(lines) < pathCount {
-		return fmt.Errorf("%w: %w", ErrNoWorkingCopy, err)
+	if err != nil || len(lines) < pathCount {
+		return "", "", fmt.Errorf("%w: %w", ErrNoWorkingCopy, err)
 	}
 	repo.Root, repo.GitDirectory, repo.CommonDirectory, repo.Prefix = filepath.Clean(lines[0]), lines[1], lines[2], lines[3]
-	if len(lines) == pathCount {
+	return lines[4], lines[5], nil
+}
+
+// newLazyFetch returns what fetches absent objects from the first promisor remote, or nil if the clone is not partial.
+func (repo *Repository) newLazyFetch(ctx context.Context) objectdb.FetchFunc {
+	promisor := repo.Config.Get("extensions.partialclone")
+	for _, setting := range repo.Config {
+		name, isRemote := strings.CutPrefix(setting.Key, "remote.")
+		if name, isPromisor := strings.CutSuffix(name, ".promisor"); isRemote && isPromisor && gitcli.IsTrue(setting.Value) {
+			promisor = cmp.Or(promisor, name)
+		}
+	}
+	if promisor == "" {
 		return nil
 	}
-	repo.Head, err = oid.Parse(lines[pathCount])
-	return err
+	return func(objectType object.Type, ids []oid.ID) error {
+		if repo.FetchBlobs != nil && promisor == repo.Remote && objectType == object.TypeBlob {
+			return repo.FetchBlobs(ids)
+		}
+		// Without negotiation the server cannot take a blob for present because a commit is.
+		return repo.Git.WithSetting("fetch.negotiationAlgorithm", "noop").WithInput(FormatIDLines(ids)).Run(ctx, "fetch",
+			"--no-tags", "--no-write-fetch-head", "--no-recurse-submodules", "--no-auto-maintenance", "--filter=blob:none", "--stdin", "--", promisor)
+	}
+}
+
+// GetCommitWriter returns what stores commits by the current user.
+func (repo *Repository) GetCommitWriter() commits.Writer {
+	return commits.Writer{Git: repo.Git, Config: repo.Config, Objects: repo.Objects}
+}
+
+// NewAttributeResolver evaluates the attributes names as Git does when it stores a working file.
+func (repo *Repository) NewAttributeResolver(names ...string) (*gitattr.Resolver, error) {
+	root, err := repo.Trees.GetRoot(repo.Head)
+	if err != nil {
+		return nil, err
+	}
+	readStaged := func(path string) ([]byte, error) {
+		// Most directories have no attributes file, and HEAD shows that without a read of the whole index.
+		if committed, err := repo.Trees.LookUpExact(root, path); err != nil || committed.IsAbsent() {
+			return nil, err
+		}
+		index, err := repo.Index.Read()
+		if err != nil {
+			return nil, err
+		}
+		staged, err := index.LookUp(path, repo.Objects.ReadTree)
+		if err != nil || !staged.Mode.IsRegular() {
+			return nil, err
+		}
+		return repo.Objects.ReadBlob(staged.ID)
+	}
+	return attributes.NewResolver(repo.Config, repo.Root, repo.CommonDirectory, attributes.ReadFromDisk(repo.Root, readStaged), names...)
 }
 
 // selectRemote prefers the branch's remote, then origin, then the first one.
@@ -107,9 +178,6 @@ func (repo *Repository) selectRemote() string {
 	return "origin"
 }
 
-// Close ends the process that reads objects.
-func (repo *Repository) Close() { repo.Objects.close() }
-
 // GetGitDirectory returns the Git directory of this worktree alone.
 func (repo *Repository) GetGitDirectory() string { return repo.GitDirectory }
 
@@ -125,7 +193,7 @@ func (repo *Repository) GetRelativePath(path string) string {
 }
 
 // OpenWorktree returns the clone's working tree that is on branch, or nil
-// if there is none. The caller must close it.
+// if there is none.
 func (repo *Repository) OpenWorktree(ctx context.Context, branch string) (*Repository, error) {
 	worktrees, err := repo.listWorktrees(ctx)
 	for _, listed := range worktrees {
@@ -155,20 +223,7 @@ func ReadIDs(ctx context.Context, git gitcli.Runner, arguments ...string) ([]oid
 	if err != nil {
 		return nil, err
 	}
-	return ParseIDs(output)
-}
-
-// ParseIDs decodes object ids that white space separates.
-func ParseIDs(text string) ([]oid.ID, error) {
-	var ids []oid.ID
-	for field := range strings.FieldsSeq(text) {
-		id, err := oid.Parse(field)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, id)
-	}
-	return ids, nil
+	return oid.ParseAll(output)
 }
 
 // IsOnDisk reports whether path is a file or a symbolic link in the working tree, or cannot be examined.
@@ -184,8 +239,9 @@ type PostFunc func(ctx context.Context, service string, body io.Reader, consume 
 const LongPathsKey = "core.longpaths"
 
 // NewRunner returns a runner for the working tree at directory that can access all of its paths.
+// Like a push, the server and package objectdb, it ignores replacement refs.
 func NewRunner(directory string) gitcli.Runner {
-	return gitcli.Runner{Directory: directory}.WithSetting(LongPathsKey, "true")
+	return gitcli.Runner{Directory: directory}.WithSetting(LongPathsKey, "true").WithSetting("core.useReplaceRefs", "false")
 }
 
 // GetWorktree returns the directories that package worktree needs.
@@ -198,4 +254,22 @@ func IgnoreAbsence(err error) error {
 		return nil
 	}
 	return err
+}
+
+// LookUpAttributes returns the states of the attributes names for each of paths, as NewAttributeResolver evaluates them.
+func (repo *Repository) LookUpAttributes(ctx context.Context, paths []string, names ...string) (map[string][]gitattr.State, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	resolver, err := repo.NewAttributeResolver(names...)
+	if err != nil {
+		return nil, err
+	}
+	statesByPath := make(map[string][]gitattr.State, len(paths))
+	for _, path := range paths {
+		if statesByPath[path], err = resolver.Lookup(path); err != nil {
+			return nil, err
+		}
+	}
+	return statesByPath, ctx.Err()
 }

@@ -31,7 +31,7 @@ func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, th
 	defer os.RemoveAll(directory)
 	var paths []string
 	for index, id := range []oid.ID{ours.ID, ancestor, theirs.ID} {
-		content, err := repo.Objects.Read(repo.Git, id, object.TypeBlob)
+		content, err := repo.Objects.ReadBlob(id)
 		if err != nil {
 			return ours, false, err
 		}
@@ -48,11 +48,12 @@ func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, th
 	if err != nil {
 		return ours, false, err
 	}
-	ids, err := repo.HashFiles(ctx, paths[:1], "-w", "--no-filters")
+	merged, err := os.ReadFile(paths[0])
 	if err != nil {
 		return ours, false, err
 	}
-	return File{Path: ours.Path, Mode: ours.Mode, ID: ids[0]}, true, nil
+	id, err := repo.Objects.WriteOne(object.TypeBlob, merged)
+	return File{Path: ours.Path, Mode: ours.Mode, ID: id}, err == nil, err
 }
 
 // MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.

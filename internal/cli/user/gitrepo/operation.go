@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/worktree"
@@ -39,22 +38,10 @@ func (repo *Repository) GetIncomingCommit() oid.ID {
 	return cmp.Or(repo.GetMergeHead(), repo.ReadPseudoRef("CHERRY_PICK_HEAD"))
 }
 
+// ReadPseudoRef returns the commit of a ref such as MERGE_HEAD, or zero outside its operation.
 func (repo *Repository) ReadPseudoRef(name string) oid.ID {
-	content, _ := os.ReadFile(filepath.Join(repo.GitDirectory, name)) // It is absent outside its operation.
-	firstLine, _, _ := strings.Cut(string(content), "\n")
-	if commit, err := oid.Parse(firstLine); err == nil {
-		return commit
-	}
-	return repo.readReftableRef(name)
-}
-
-// readReftableRef returns zero unless name is a ref of an operation that the clone's ref format keeps in no file of its own.
-func (repo *Repository) readReftableRef(name string) oid.ID {
-	if repo.Config.Get("extensions.refstorage") == "" || !slices.Contains([]string{"CHERRY_PICK_HEAD", "REVERT_HEAD", "REBASE_HEAD", AutostashRefName}, name) {
-		return oid.Zero
-	}
-	// Like the read of a file, this cannot be canceled. Unlike rev-parse, it ignores a branch of that name.
-	commit, _ := ReadID(context.Background(), repo.Git, "show-ref", "--verify", "--hash", name) // It is absent outside its operation.
+	// Like the read of a file, this cannot be canceled.
+	commit, _ := repo.Refs.Read(context.Background(), name)
 	return commit
 }
 
@@ -65,7 +52,7 @@ func (repo *Repository) GetOperationInProgress() string {
 		{"rebase-merge", "rebase"}, {"rebase-apply/applying", "am"}, {"rebase-apply", "rebase"}, {"MERGE_HEAD", "merge"},
 		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
 	} {
-		if _, err := os.Stat(filepath.Join(repo.GitDirectory, operation.file)); worktree.MayExist(err) || !repo.readReftableRef(operation.file).IsZero() {
+		if _, err := os.Stat(filepath.Join(repo.GitDirectory, operation.file)); worktree.MayExist(err) || (strings.HasSuffix(operation.file, "_HEAD") && !repo.ReadPseudoRef(operation.file).IsZero()) {
 			return operation.subcommand
 		}
 	}

@@ -4,13 +4,21 @@ import (
 	"context"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
-// ResolveCommit returns the commit that revision names, or zero if there is none.
+// ResolveCommit returns the commit that revision names, or zero if there is none. Git parses any revision but HEAD and a full ref name.
 func (repo *Repository) ResolveCommit(ctx context.Context, revision string) (oid.ID, error) {
-	return ReadID(ctx, repo.Git, "rev-parse", "--verify", "--quiet", "--end-of-options", revision+"^{commit}")
+	if revision != "HEAD" && (!strings.HasPrefix(revision, "refs/") || !refdb.IsValidName(revision)) {
+		return ReadID(ctx, repo.Git, "rev-parse", "--verify", "--quiet", "--end-of-options", revision+"^{commit}")
+	}
+	id, err := repo.Refs.Read(ctx, revision)
+	if err != nil || id.IsZero() {
+		return oid.Zero, err
+	}
+	return repo.Objects.Peel(id)
 }
 
 // GetTrackingRef returns the name of the remote-tracking ref of branch.
@@ -59,16 +67,15 @@ func (repo *Repository) ListTrackingTips(ctx context.Context) (map[string]oid.ID
 
 // ListRefs returns the object of each ref below prefix, by its name without trimmedPrefix.
 func (repo *Repository) ListRefs(ctx context.Context, prefix, trimmedPrefix string) (map[string]oid.ID, error) {
-	output, err := repo.Git.Read(ctx, "for-each-ref", "--format=%(objectname) %(refname)", prefix)
-	if err != nil {
-		return nil, err
+	refs, err := repo.Refs.List(ctx, prefix)
+	ids := make(map[string]oid.ID, len(refs))
+	for _, ref := range refs {
+		ids[strings.TrimPrefix(ref.Name, trimmedPrefix)] = ref.ID
 	}
-	tips := map[string]oid.ID{}
-	for line := range strings.Lines(output) {
-		id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-		if tips[strings.TrimPrefix(name, trimmedPrefix)], err = oid.Parse(id); err != nil {
-			return nil, err
-		}
-	}
-	return tips, nil
+	return ids, err
+}
+
+// ListPushedTips returns the commits of the remote-tracking refs.
+func (repo *Repository) ListPushedTips(ctx context.Context) ([]oid.ID, error) {
+	return repo.Refs.ListIDs(ctx, repo.GetTrackingRef(""))
 }

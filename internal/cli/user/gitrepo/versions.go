@@ -1,10 +1,9 @@
 package gitrepo
 
 import (
+	"cmp"
 	"context"
-	"strings"
 
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -16,30 +15,23 @@ type FileChange struct {
 
 // ListFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
 func (repo *Repository) ListFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]FileChange, error) {
-	commits, err := repo.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", tip.String(), "^"+excludedTip.String())
-	if err != nil || commits == "" {
-		return nil, err
-	}
-	output, err := repo.Git.WithInput(commits+"\n").Read(ctx, "diff-tree", "--stdin", "--no-renames", "--no-abbrev", "-r", "-z")
-	if err != nil {
-		return nil, err
-	}
+	commits, err := repo.ListRange(excludedTip, tip)
 	changes := map[string][]FileChange{}
-	var commit oid.ID
-	// A commit's id precedes its changes, each of which has two fields. A merge has no output.
-	for fields := gitcli.SplitFields(output); len(fields) > 1; fields = fields[1:] {
-		if !strings.HasPrefix(fields[0], ":") {
-			if commit, err = oid.Parse(fields[0]); err != nil {
-				return nil, err
-			}
+	for _, commit := range commits {
+		parents, err := repo.Ancestry.ListParents(commit)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if len(parents) != 1 {
 			continue
 		}
-		differences, err := ParseRawDiff(gitcli.JoinFields(fields[:2]))
+		differences, err := repo.Trees.Diff(parents[0], commit)
 		if err != nil {
 			return nil, err
 		}
-		fields = fields[1:]
-		changes[fields[0]] = append(changes[fields[0]], FileChange{differences[0], commit})
+		for _, difference := range differences {
+			changes[difference.New.Path] = append(changes[difference.New.Path], FileChange{difference, commit})
+		}
 	}
-	return changes, nil
+	return changes, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -27,8 +28,9 @@ func ReadServerTips(ctx context.Context, git gitcli.Runner, repository string) (
 
 // ListUntrackedCommits returns the ancestors of tips that no remote-tracking ref has, newest first.
 func ListUntrackedCommits(ctx context.Context, repo *gitrepo.Repository, tips ...oid.ID) ([]oid.ID, error) {
-	return gitrepo.ReadIDs(ctx, repo.Git.WithInput(gitrepo.FormatIDLines(tips)).WithSetting("core.commitGraph", "false"),
-		"rev-list", "--topo-order", "--stdin", "--not", "--remotes="+repo.Remote)
+	commits, err := history.ListUnpushed(ctx, repo, tips...)
+	slices.Reverse(commits)
+	return commits, err
 }
 
 // FindServerBranch returns a branch of the server that contains commit, or "". Unless commit

@@ -24,7 +24,7 @@ import (
 // round trip between offices. A transfer of known commits needs neither, so it is one request here.
 
 // maxHaveCount bounds the commits that a direct fetch offers.
-const maxHaveCount = "200"
+const maxHaveCount = 200
 
 // errNoPack reports a server that needs more negotiation, or refuses the request.
 var errNoPack = errors.New("the reply has no pack")
@@ -41,12 +41,11 @@ func fetchCommitsDirectly(ctx context.Context, repo *gitrepo.Repository, commits
 	if !canFetchDirectly(repo) {
 		return false
 	}
-	haves, err := gitrepo.ReadIDs(ctx, repo.Git, "for-each-ref", "--format=%(objectname)", "--count="+maxHaveCount,
-		"refs/heads/", repo.GetTrackingRef(api.DefaultBranch), repo.GetTrackingRef(cmp.Or(repo.Branch, api.DefaultBranch)))
-	if !repo.SharedBase.IsZero() {
-		haves = append(haves, repo.SharedBase)
-	}
-	return err == nil && len(haves) > 0 && fetchPack(ctx, repo, commits, haves) == nil
+	localTips, localError := ListLocalTips(ctx, repo)
+	defaultTip, defaultError := repo.Refs.Read(ctx, repo.GetTrackingRef(api.DefaultBranch))
+	ownTip, ownError := repo.Refs.Read(ctx, repo.GetTrackingRef(repo.Branch))
+	haves := slices.DeleteFunc(append(localTips[:min(len(localTips), maxHaveCount)], defaultTip, ownTip, repo.SharedBase), oid.ID.IsZero)
+	return cmp.Or(localError, defaultError, ownError) == nil && len(haves) > 0 && fetchPack(ctx, repo, commits, haves) == nil
 }
 
 // fetchPack stores wants, and what they reach and haves do not, without blobs. If the

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -67,10 +68,12 @@ func FetchTip(ctx context.Context, repo *gitrepo.Repository, branch string, tip 
 		return oldTip, err
 	}
 	// Only Git's own listing of the branch may move the ref backward: tip may be older than another process's fetch.
-	if fetchCommitsDirectly(ctx, repo, []oid.ID{tip}) &&
-		(oldTip.IsZero() || repo.Git.Run(ctx, "merge-base", "--is-ancestor", oldTip.String(), tip.String()) == nil) &&
-		repo.Git.Run(ctx, "update-ref", "-m", "fetch: fast-forward", trackingRef, tip.String(), oldTip.String()) == nil {
-		return tip, nil
+	if fetchCommitsDirectly(ctx, repo, []oid.ID{tip}) {
+		isFastForward, _ := repo.Ancestry.IsAncestor(oldTip, tip) // After an error Git decides.
+		update := refdb.Update{Name: trackingRef, New: tip, Old: &oldTip}
+		if (isFastForward || oldTip.IsZero()) && refdb.Apply(ctx, repo.Git, "fetch: fast-forward", update) == nil {
+			return tip, nil
+		}
 	}
 	if err := Fetch(ctx, repo, []string{branch}, nil); err != nil {
 		return oid.Zero, err
@@ -197,7 +200,7 @@ func ReadServerRef(ctx context.Context, repo *gitrepo.Repository, ref string) (o
 
 // HasObject reports whether the clone has the commit or tag id. It downloads nothing.
 func HasObject(ctx context.Context, repo *gitrepo.Repository, id oid.ID) bool {
-	return repo.Git.Run(ctx, "rev-list", "--missing=allow-any", "--quiet", "--no-walk", id.String()+"^{object}", "--") == nil
+	return ctx.Err() == nil && repo.Objects.Has(id)
 }
 
 // WriteTrackingRef updates the remote-tracking ref of branch as Git does after an accepted push of commit.

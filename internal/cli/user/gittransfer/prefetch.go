@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -25,7 +26,7 @@ func IsBlobless(repo *gitrepo.Repository) bool {
 
 // ListLocalTips returns the commits of the local branches.
 func ListLocalTips(ctx context.Context, repo *gitrepo.Repository) ([]oid.ID, error) {
-	return gitrepo.ReadIDs(ctx, repo.Git, "for-each-ref", "--format=%(objectname)", "refs/heads/")
+	return repo.Refs.ListIDs(ctx, refdb.BranchPrefix)
 }
 
 // PrefetchBlobs fetches the blobs that a checkout of any of tips needs, since Git looks for them only after it has
@@ -41,9 +42,9 @@ func PrefetchBlobs(ctx context.Context, repo *gitrepo.Repository, cone pathspec.
 			newTips = append(newTips, tip)
 		}
 	}
-	isLocal, err := repo.FindLocalObjects(ctx, newTips, "--no-walk")
-	if err != nil || len(isLocal) == 0 {
-		return isPrefetched, err
+	isLocal := repo.Objects.FindPresent(newTips)
+	if len(isLocal) == 0 {
+		return isPrefetched, nil
 	}
 	targets := slices.Collect(maps.Keys(isLocal))
 	// libgit2 opens only whole checkouts. It cannot fetch a blob, and its users show the last commit's diff.
@@ -74,7 +75,7 @@ func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
 	content, _ := os.ReadFile(recordPath)
 	isPrefetched := map[oid.ID]bool{}
 	if lines, hasHeader := strings.CutPrefix(string(content), header); hasHeader {
-		tips, _ := gitrepo.ParseIDs(lines)
+		tips, _ := oid.ParseAll(lines)
 		for _, tip := range tips {
 			isPrefetched[tip] = true
 		}
@@ -87,11 +88,11 @@ func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []gi
 	for index, file := range files {
 		blobs[index] = file.ID
 	}
-	isLocal, err := repo.FindLocalObjects(ctx, blobs, "--objects")
-	if err != nil {
-		return err
-	}
-	blobs = slices.DeleteFunc(blobs, func(blob oid.ID) bool { return isLocal[blob] })
+	return FetchBlobs(ctx, repo, repo.Objects.ListMissing(blobs))
+}
+
+// FetchBlobs downloads blobs in one request.
+func FetchBlobs(ctx context.Context, repo *gitrepo.Repository, blobs []oid.ID) error {
 	// Without negotiation the server cannot take a blob for present because a commit is.
 	if len(blobs) == 0 || (canFetchDirectly(repo) && fetchPack(ctx, repo, blobs, nil) == nil) {
 		return nil

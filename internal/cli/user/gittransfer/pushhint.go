@@ -6,6 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -13,13 +14,26 @@ import (
 // ListPushedBoundary returns tip if it is on one of the server's branches,
 // and otherwise the pushed parents of its unpushed ancestors.
 func ListPushedBoundary(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) ([]oid.ID, error) {
-	output, err := repo.Git.Read(ctx, "rev-list", "--boundary", tip.String(), "--not", "--remotes="+repo.Remote, "--")
-	if err != nil || output == "" {
+	unpushed, err := history.ListUnpushed(ctx, repo, tip)
+	if err != nil || len(unpushed) == 0 {
 		return []oid.ID{tip}, err
 	}
-	// Git prints the boundary last, with a "-" before each commit.
-	_, boundary, _ := strings.Cut(output, "-")
-	return gitrepo.ParseIDs(strings.ReplaceAll(boundary, "-", ""))
+	var boundary []oid.ID
+	isSeen := map[oid.ID]bool{}
+	for _, commit := range unpushed {
+		parents, err := repo.Ancestry.ListParents(commit)
+		if err != nil {
+			return nil, err
+		}
+		// An unpushed parent precedes its children.
+		for _, parent := range parents {
+			if !isSeen[parent] {
+				isSeen[parent], boundary = true, append(boundary, parent)
+			}
+		}
+		isSeen[commit] = true
+	}
+	return boundary, nil
 }
 
 // addPushHint lets the server advertise one ref instead of all branches, which are 300 KB for 12,000.

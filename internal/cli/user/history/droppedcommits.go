@@ -5,7 +5,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/git/oid"
@@ -30,7 +29,7 @@ func FindDroppedCommits(ctx context.Context, repo *gitrepo.Repository, pushedTip
 	if pushedTip.IsZero() || pushedTip == repo.SharedBase {
 		return DroppedCommits{}, nil
 	}
-	entries, err := gitrepo.ReadReflogEntries(ctx, repo.Git, "refs/heads/"+repo.Branch)
+	entries, err := repo.ReadReflog(ctx, "refs/heads/"+repo.Branch)
 	if err != nil {
 		return DroppedCommits{}, err
 	}
@@ -110,16 +109,11 @@ func findNewestDropped(ctx context.Context, repo *gitrepo.Repository, pushedTip 
 	if len(oldTips) == 0 {
 		return oid.Zero, nil
 	}
-	revisionRange := repo.Head.String() + ".." + pushedTip.String()
-	absent, err := repo.ListCommits(ctx, revisionRange)
+	absent, err := repo.ListRange(repo.Head, pushedTip)
 	if err != nil {
 		return oid.Zero, err
 	}
-	var exclusions strings.Builder
-	for _, oldTip := range oldTips {
-		exclusions.WriteString("^" + oldTip.String() + "\n")
-	}
-	newCommits, err := gitrepo.ReadIDs(ctx, repo.Git.WithInput(exclusions.String()), "rev-list", revisionRange, "--stdin")
+	newCommits, err := repo.Ancestry.ListCommits([]oid.ID{pushedTip}, append([]oid.ID{repo.Head}, oldTips...))
 	if err != nil {
 		return oid.Zero, err
 	}

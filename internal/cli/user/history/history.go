@@ -5,18 +5,17 @@ package history
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/localstate"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
 // findSharedBase returns the newest ancestor of HEAD on a shared branch, or zero if it has
-// none. Comparing with every remote-tracking ref takes 100 ms at 12,000 branches,
+// none. Comparing with every remote-tracking ref reads 12,000 commits in a large clone,
 // so where it can, it compares only with the branch itself, and with its upstream or the default branch.
 func findSharedBase(ctx context.Context, repo *gitrepo.Repository) (oid.ID, error) {
 	if repo.Head.IsZero() {
@@ -54,24 +53,24 @@ func findCommonAncestor(ctx context.Context, repo *gitrepo.Repository, branch st
 // FindForkPoint returns the nearest first-parent ancestor of tip that is on
 // any of the server's branches, or zero if there is none.
 func FindForkPoint(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (oid.ID, error) {
-	unpushed, err := ListUnpushed(ctx, repo, tip, "--first-parent")
-	if err != nil || len(unpushed) == 0 {
-		return tip, err
-	}
-	oldest, err := repo.ReadCommit(unpushed[0])
-	if err != nil || len(oldest.Parents) == 0 {
+	pushedTips, err := repo.ListPushedTips(ctx)
+	if err != nil {
 		return oid.Zero, err
 	}
-	return oldest.Parents[0], nil
+	return repo.Ancestry.FindForkPoint(tip, pushedTips)
 }
 
 // HasExclusiveCommits reports whether the local branch, or the merge in progress, contains a commit that
 // the server's branch of that name has, and no other. tip is a revision of that branch that the clone may lack, or "".
 func HasExclusiveCommits(ctx context.Context, repo *gitrepo.Repository, branch, tip string) (bool, error) {
-	// An id that the clone lacks would make a partial clone fetch it, unless "--missing" is given.
-	git := repo.Git.WithInput(strings.TrimSpace(repo.GetTrackingRef(branch)+"\n"+tip) + "\n")
-	exclusive, err := gitrepo.ReadIDs(ctx, git, "rev-list", "--missing=allow-any", "--ignore-missing", "--topo-order", "--first-parent", "--stdin",
-		"--not", "--exclude="+repo.Remote+"/"+branch, "--exclude="+repo.Remote+"/HEAD", "--remotes="+repo.Remote)
+	otherTips, err := repo.ListTrackingTips(ctx)
+	if err != nil {
+		return false, err
+	}
+	serverTip, _ := oid.Parse(tip) // "" gives zero, which the clone lacks.
+	tips := slices.DeleteFunc([]oid.ID{otherTips[branch], serverTip}, func(id oid.ID) bool { return !repo.Objects.Has(id) })
+	delete(otherTips, branch)
+	exclusive, err := repo.Ancestry.ListFirstParents(tips, slices.Collect(maps.Values(otherTips)))
 	if err != nil || len(exclusive) == 0 {
 		return false, err
 	}
@@ -79,13 +78,48 @@ func HasExclusiveCommits(ctx context.Context, repo *gitrepo.Repository, branch, 
 	if err != nil || localTip.IsZero() || slices.Contains(exclusive, repo.GetMergeHead()) {
 		return !localTip.IsZero(), err
 	}
-	return repo.IsAncestor(ctx, exclusive[len(exclusive)-1], localTip)
+	return repo.IsAncestor(ctx, exclusive[0], localTip)
 }
 
-// ListUnpushed returns the ancestors of tip that are on none of the server's
-// branches, parents first. options are further options of "git rev-list".
-func ListUnpushed(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, options ...string) ([]oid.ID, error) {
-	return repo.ListCommits(ctx, slices.Concat(options, []string{tip.String(), "--not", "--remotes=" + repo.Remote})...)
+// ListUnpushed returns the ancestors of tips that are on none of the server's branches, parents first.
+func ListUnpushed(ctx context.Context, repo *gitrepo.Repository, tips ...oid.ID) ([]oid.ID, error) {
+	if len(tips) == 0 {
+		return nil, nil
+	}
+	pushedTips, err := repo.ListPushedTips(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return repo.Ancestry.ListCommits(tips, pushedTips)
+}
+
+// ListUnpushedMerges returns the merges in ListUnpushed.
+func ListUnpushedMerges(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) ([]oid.ID, error) {
+	commits, err := ListUnpushed(ctx, repo, tip)
+	if err != nil {
+		return nil, err
+	}
+	return repo.SelectMerges(commits)
+}
+
+// collectPaths returns the paths that listPaths gives for each of commits, starting with the last commit.
+func collectPaths(ctx context.Context, commits []oid.ID, listPaths func(commit oid.ID) ([]string, error)) (paths []string, err error) {
+	for _, commit := range slices.Backward(commits) {
+		commitPaths, err := listPaths(commit)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		paths = append(paths, commitPaths...)
+	}
+	return paths, nil
+}
+
+func listDifferencePaths(differences []gitrepo.Difference) []string {
+	paths := make([]string, len(differences))
+	for index, difference := range differences {
+		paths[index] = difference.New.Path
+	}
+	return paths
 }
 
 // HadContent reports whether a commit in base..tip gave path that content.
@@ -97,13 +131,24 @@ func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID,
 	if base == tip || base.IsZero() {
 		return false, nil
 	}
-	commits, err := repo.ListCommits(ctx, "--full-history", tip.String(), "^"+base.String(), "--", ":(literal)"+path)
+	commits, err := repo.ListRange(base, tip)
 	if err != nil {
 		return false, err
 	}
 	for _, commit := range commits {
-		if entry, err := repo.LookUpFile(commit, path); err != nil || isMatch(entry) {
-			return err == nil, err
+		parents, err := repo.Ancestry.ListParents(commit)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		if len(parents) == 0 {
+			parents = []oid.ID{oid.Zero}
+		}
+		versions, err := repo.Trees.LookUpVersions(path, append([]oid.ID{commit}, parents...)...)
+		if err != nil {
+			return false, err
+		}
+		if isMatch(versions[0]) && slices.ContainsFunc(versions[1:], func(version gitrepo.File) bool { return version != versions[0] }) {
+			return true, nil
 		}
 	}
 	return false, nil
@@ -118,9 +163,15 @@ func FindLastChange(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, p
 // ListUnpushedPaths returns the paths that the unpushed commits of a local
 // branch change, or nothing if there is no such branch.
 func ListUnpushedPaths(ctx context.Context, repo *gitrepo.Repository, branch string) ([]string, error) {
-	output, err := repo.Git.Read(ctx, "log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
-		"--diff-merges=combined", "refs/heads/"+branch, "--not", "--remotes="+repo.Remote, "--")
-	return gitcli.SplitFields(output), err
+	tip, err := repo.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+	if err != nil || tip.IsZero() {
+		return nil, err
+	}
+	commits, err := ListUnpushed(ctx, repo, tip)
+	if err != nil {
+		return nil, err
+	}
+	return collectPaths(ctx, commits, repo.ListOwnPaths)
 }
 
 // ListEditedPaths returns the paths that the commits on the first-parent line from base to tip
@@ -132,9 +183,16 @@ func ListEditedPaths(ctx context.Context, repo *gitrepo.Repository, base, tip oi
 	if commit, err := repo.ReadCommit(tip); err != nil || gitrepo.GetFirst(commit.Parents) == base {
 		return nil, err
 	}
-	output, err := repo.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
-		"--first-parent", "--no-merges", base.String()+".."+tip.String(), "--")
-	return gitcli.SplitFields(output), err
+	commits, err := repo.Ancestry.ListFirstParents([]oid.ID{tip}, []oid.ID{base})
+	if err != nil {
+		return nil, err
+	}
+	return collectPaths(ctx, commits, func(commit oid.ID) ([]string, error) {
+		if parents, err := repo.Ancestry.ListParents(commit); err != nil || len(parents) > 1 {
+			return nil, err
+		}
+		return repo.ListOwnPaths(commit)
+	})
 }
 
 // ListChangedPaths returns the paths that any commit in base..tip changes relative to any parent.
@@ -142,9 +200,14 @@ func ListChangedPaths(ctx context.Context, repo *gitrepo.Repository, base, tip o
 	if base == tip || base.IsZero() {
 		return nil, nil
 	}
-	output, err := repo.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
-		"--diff-merges=separate", base.String()+".."+tip.String(), "--")
-	return gitcli.SplitFields(output), err
+	commits, err := repo.ListRange(base, tip)
+	if err != nil {
+		return nil, err
+	}
+	return collectPaths(ctx, commits, func(commit oid.ID) ([]string, error) {
+		differencesByParent, err := repo.DiffWithParents(commit)
+		return listDifferencePaths(slices.Concat(differencesByParent...)), err
+	})
 }
 
 // FindBaseRevision returns the newest pushed ancestor of HEAD, or zero if it has
@@ -153,14 +216,27 @@ func FindBaseRevision(ctx context.Context, repo *gitrepo.Repository) (oid.ID, er
 	base, err := findSharedBase(ctx, repo)
 	repo.SharedBase = base
 	private := localstate.ReadPrivateBranch(repo)
-	if err != nil || private.Tip.IsZero() || private.Parent != base {
+	if err != nil || private.Tip.IsZero() || private.Parent != base || repo.Head.IsZero() {
 		return base, err
 	}
-	// The command also fails for a carry that Git has pruned, which is no ancestor either.
-	isAncestor := private.Tip == repo.Head ||
-		repo.Git.Run(ctx, "merge-base", "--is-ancestor", private.Tip.String(), repo.Head.String()) == nil
-	if isAncestor {
-		return private.Tip, nil
+	if isAncestor, err := repo.Ancestry.IsAncestor(private.Tip, repo.Head); err != nil || !isAncestor {
+		return base, err
 	}
-	return base, ctx.Err()
+	return private.Tip, nil
+}
+
+// IsUnpushedLine reports whether each of commits is unpushed and has exactly one parent.
+func IsUnpushedLine(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID) (bool, error) {
+	unpushed, err := ListUnpushed(ctx, repo, commits...)
+	isUnpushed := make(map[oid.ID]bool, len(unpushed))
+	for _, commit := range unpushed {
+		isUnpushed[commit] = true
+	}
+	for _, commit := range commits {
+		parents, parentError := repo.Ancestry.ListParents(commit)
+		if err := cmp.Or(err, parentError); err != nil || len(parents) != 1 || !isUnpushed[commit] {
+			return false, err
+		}
+	}
+	return true, err
 }

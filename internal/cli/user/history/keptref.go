@@ -1,17 +1,13 @@
 package history
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -28,9 +24,6 @@ const (
 	// KeptArchived marks commits that need no further action, and of which the clone may have the only copy.
 	KeptArchived KeptKind = "refs/causal/archived/"
 )
-
-// keptPrefix starts every KeptKind.
-const keptPrefix = "refs/causal/"
 
 // keptIDLength is the number of hexadecimal digits of the commit in the name of a KeptRef.
 const keptIDLength = 12
@@ -78,12 +71,12 @@ func ListKeptRefs(ctx context.Context, git gitcli.Runner) ([]KeptRef, error) {
 	return refs, nil
 }
 
-// MayHaveKeptRefs starts no process. If it reports false, ListKeptRefs would return none.
+// MayHaveKeptRefs reports false only if ListKeptRefs would return none.
 func MayHaveKeptRefs(repo *gitrepo.Repository) bool {
-	_, looseError := os.Stat(filepath.Join(repo.CommonDirectory, filepath.FromSlash(keptPrefix)))
-	packed, packedError := os.ReadFile(filepath.Join(repo.CommonDirectory, "packed-refs"))
-	return repo.Config.Get("extensions.refstorage") != "" || !errors.Is(looseError, fs.ErrNotExist) ||
-		(packedError != nil && !errors.Is(packedError, fs.ErrNotExist)) || bytes.Contains(packed, []byte(keptPrefix))
+	return slices.ContainsFunc([]KeptKind{KeptProvisional, KeptLost}, func(kind KeptKind) bool {
+		refs, err := repo.Refs.List(context.Background(), string(kind))
+		return err != nil || len(refs) > 0
+	})
 }
 
 // KeepProvisionalPush creates the kept ref for a provisional push of revision to branch.
@@ -98,10 +91,10 @@ func KeepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, branc
 
 // ListFollowers maps each server branch to the local branches that have its name or have it as their upstream.
 func ListFollowers(ctx context.Context, repo *gitrepo.Repository) (map[string][]string, error) {
-	output, err := repo.Git.Read(ctx, "for-each-ref", "--format=%(refname:strip=2)", "refs/heads/")
+	refs, err := repo.Refs.List(ctx, refdb.BranchPrefix)
 	followers := map[string][]string{}
-	for line := range strings.Lines(output) {
-		branch := strings.TrimSuffix(line, "\n")
+	for _, ref := range refs {
+		branch := strings.TrimPrefix(ref.Name, refdb.BranchPrefix)
 		followers[branch] = append(followers[branch], branch)
 		if upstream := repo.GetUpstream(branch); upstream != "" && upstream != branch {
 			followers[upstream] = append(followers[upstream], branch)

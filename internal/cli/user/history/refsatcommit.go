@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -19,16 +20,24 @@ func ListBranchesAt(ctx context.Context, repo *gitrepo.Repository, commit oid.ID
 	if commit.IsZero() {
 		return "", nil
 	}
-	output, err := repo.Git.Read(ctx, "for-each-ref", "--format=%(refname)", "--points-at="+commit.String(),
-		api.BranchRefPrefix, repo.GetTrackingRef(""), "refs/tags/")
-	var names []string
-	for ref := range strings.FieldsSeq(output) {
-		if name, isTracking := strings.CutPrefix(ref, repo.GetTrackingRef("")); isTracking {
-			names = append(names, name)
-		} else if name, isLocal := strings.CutPrefix(ref, api.BranchRefPrefix); isLocal {
-			names = append(names, name, repo.GetUpstream(name))
-		} else {
+	tags, tagError := repo.Refs.ListIDs(ctx, "refs/tags/")
+	localTips, localError := repo.ListRefs(ctx, api.BranchRefPrefix, api.BranchRefPrefix)
+	trackingTips, trackingError := repo.ListTrackingTips(ctx)
+	err := cmp.Or(tagError, localError, trackingError)
+	for _, tag := range tags {
+		if target, err := repo.Objects.Peel(tag); err != nil || target == commit {
 			return "", err
+		}
+	}
+	var names []string
+	for name, tip := range trackingTips {
+		if tip == commit {
+			names = append(names, name)
+		}
+	}
+	for name, tip := range localTips {
+		if tip == commit {
+			names = append(names, name, repo.GetUpstream(name))
 		}
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "" || name == "HEAD" || name == ownName })

@@ -20,27 +20,26 @@ func ListRemovedCommits(ctx context.Context, repo *gitrepo.Repository, commit, t
 	}
 	// A clone writes no entry, so its tip is only the old value of the first. Git fails if that entry created the ref.
 	clonedTip, _ := repo.ResolveCommit(ctx, fmt.Sprintf("%s@{%d}", repo.GetTrackingRef(repo.Branch), len(earlierTips)))
-	var exclusions strings.Builder
-	for _, earlierTip := range slices.DeleteFunc(append(earlierTips, clonedTip), oid.ID.IsZero) {
-		exclusions.WriteString("^" + earlierTip.String() + "\n")
-	}
-	revisionRange := tip.String() + ".." + commit.String()
-	newCommits, err := gitrepo.ReadIDs(ctx, repo.Git.WithInput(exclusions.String()), "rev-list", revisionRange, "--stdin")
+	newCommits, err := repo.Ancestry.ListCommits([]oid.ID{commit}, slices.DeleteFunc(append(earlierTips, clonedTip, tip), oid.ID.IsZero))
 	if err != nil {
 		return nil, err
 	}
-	if added, err := repo.ListCommits(ctx, revisionRange); err != nil || len(added) == len(newCommits) {
+	if added, err := repo.ListRange(tip, commit); err != nil || len(added) == len(newCommits) {
 		return nil, err
 	}
 	isNew := make(map[oid.ID]bool, len(newCommits))
 	for _, id := range newCommits {
 		isNew[id] = true
 	}
-	arguments := []string{"--ignore-missing", revisionRange}
+	excluded := []oid.ID{tip}
 	for _, trunk := range trunks {
-		arguments = append(arguments, "^"+repo.GetTrackingRef(trunk))
+		trunkTip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(trunk))
+		if err != nil {
+			return nil, err
+		}
+		excluded = append(excluded, trunkTip)
 	}
-	unlanded, err := repo.ListCommits(ctx, arguments...)
+	unlanded, err := repo.Ancestry.ListCommits([]oid.ID{commit}, slices.DeleteFunc(excluded, oid.ID.IsZero))
 	return slices.DeleteFunc(unlanded, func(id oid.ID) bool { return isNew[id] }), err
 }
 

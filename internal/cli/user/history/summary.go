@@ -42,7 +42,7 @@ func SummarizeCommits(ctx context.Context, repo *gitrepo.Repository, tips, exclu
 	}
 	var summaries []CommitSummary
 	for fields := range slices.Chunk(gitcli.SplitFields(output), fieldCount) {
-		ids, err := gitrepo.ParseIDs(fields[0] + " " + fields[1])
+		ids, err := oid.ParseAll(fields[0] + " " + fields[1])
 		if err != nil || len(fields) < fieldCount {
 			return nil, err
 		}
@@ -55,10 +55,7 @@ func SummarizeCommits(ctx context.Context, repo *gitrepo.Repository, tips, exclu
 
 // GetCommitterEmail returns the address that this clone's commits get.
 func GetCommitterEmail(ctx context.Context, repo *gitrepo.Repository) (string, error) {
-	identity, err := repo.Git.Read(ctx, "var", "GIT_COMMITTER_IDENT")
-	_, rest, _ := strings.Cut(identity, "<")
-	email, _, _ := strings.Cut(rest, ">")
-	return email, err
+	return repo.GetCommitWriter().GetCommitterEmail(ctx)
 }
 
 // DiffWithParent returns the differences between commit and its first parent.
@@ -72,7 +69,13 @@ func DiffWithParent(ctx context.Context, repo *gitrepo.Repository, commit oid.ID
 
 // ListPathsChangedByUnpushed returns the paths that the unpushed ancestors of tip change, once each.
 func ListPathsChangedByUnpushed(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) ([]string, error) {
-	output, err := repo.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature",
-		"--diff-merges=first-parent", "-z", tip.String(), "--not", "--remotes="+repo.Remote, "--")
-	return slices.Compact(slices.Sorted(slices.Values(gitcli.SplitFields(output)))), err
+	commits, err := ListUnpushed(ctx, repo, tip)
+	if err != nil {
+		return nil, err
+	}
+	paths, err := collectPaths(ctx, commits, func(commit oid.ID) ([]string, error) {
+		differences, err := repo.DiffWithFirstParent(commit)
+		return listDifferencePaths(differences), err
+	})
+	return slices.Compact(slices.Sorted(slices.Values(paths))), err
 }

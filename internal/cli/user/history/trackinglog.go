@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -67,5 +68,13 @@ func ListUnpushedBranches(ctx context.Context, repo *gitrepo.Repository) ([]stri
 
 // ListFirstParents returns tip and its first-parent ancestors, newest first, up to maxCount commits.
 func ListFirstParents(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, maxCount int) ([]oid.ID, error) {
-	return gitrepo.ReadIDs(ctx, repo.Git, "rev-list", "--first-parent", fmt.Sprintf("--max-count=%d", maxCount), tip.String(), "--")
+	var commits []oid.ID
+	for !tip.IsZero() && len(commits) < maxCount {
+		parents, err := repo.Ancestry.ListParents(tip)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		commits, tip = append(commits, tip), gitrepo.GetFirst(parents)
+	}
+	return commits, nil
 }

@@ -132,7 +132,7 @@ func prependText(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, f
 		return gitrepo.File{}, err
 	}
 	if file.Mode.IsRegular() {
-		content, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+		content, err := repo.Objects.ReadBlob(file.ID)
 		if err != nil {
 			return gitrepo.File{}, err
 		}

@@ -12,7 +12,6 @@ import (
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -22,7 +21,7 @@ func ReadContent(ctx context.Context, repo *gitrepo.Repository, blob oid.ID, max
 	var pointer lfspointer.Pointer
 	var text []byte
 	isPointer := false
-	err := repo.Objects.Stream(repo.Git, blob, object.TypeBlob, func(content io.Reader, size int64) (err error) {
+	err := repo.Objects.StreamBlob(blob, func(content io.Reader, size int64) (err error) {
 		if size <= lfspointer.MaxSize {
 			text, err = io.ReadAll(content)
 			if pointer, isPointer = lfspointer.Parse(text); err != nil || isPointer {

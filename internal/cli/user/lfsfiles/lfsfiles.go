@@ -16,7 +16,6 @@ import (
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -112,7 +111,7 @@ func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []g
 		if !isSmall[file.ID] || !file.Mode.IsRegular() {
 			continue
 		}
-		content, err := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob)
+		content, err := repo.Objects.ReadBlob(file.ID)
 		if err != nil {
 			return nil, err
 		}

@@ -12,7 +12,7 @@ import (
 
 // findLastMerge returns the id of the branch's newest unpushed merge commit, or "".
 func findLastMerge(ctx context.Context, repo *gitrepo.Repository) (string, error) {
-	merges, err := history.ListUnpushed(ctx, repo, repo.Head, "--merges")
+	merges, err := history.ListUnpushedMerges(ctx, repo, repo.Head)
 	if err != nil || len(merges) == 0 {
 		return "", err
 	}

@@ -247,7 +247,7 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options MergeOpt
 	if name == m.repo.Branch {
 		return job, nil
 	}
-	merges, err := history.ListUnpushed(ctx, m.repo, m.repo.Head, "--merges")
+	merges, err := history.ListUnpushedMerges(ctx, m.repo, m.repo.Head)
 	if err == nil && len(merges) == 0 {
 		err = refusal.Refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
 			"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))

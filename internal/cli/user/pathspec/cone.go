@@ -95,7 +95,7 @@ func visitChildren(repo *gitrepo.Repository, directory gitrepo.File, visit func(
 	if directory.ID.IsZero() {
 		return nil
 	}
-	content, err := repo.Objects.Read(repo.Git, directory.ID, object.TypeTree)
+	content, err := repo.Objects.ReadTree(directory.ID)
 	for err == nil && len(content) > 0 {
 		entry, length, parseError := object.ParseTreeEntry(content)
 		if parseError != nil {

@@ -174,16 +174,15 @@ func Integrate(
 	case base == local:
 		return target, nil
 	}
-	commits, err := repo.ListCommits(ctx, local.String(), "^"+target.String())
+	commits, err := repo.ListRange(target, local)
 	if err != nil {
 		return oid.Zero, err
 	}
-	unpushed, err := history.ListUnpushed(ctx, repo, local, "--min-parents=1", "--max-parents=1", "^"+target.String())
+	isPrivateLine, err := history.IsUnpushedLine(ctx, repo, commits)
 	if err != nil {
 		return oid.Zero, err
 	}
-	// Under clock skew either list can have pushed commits, so equal lengths would not exclude a merge.
-	if slices.Equal(unpushed, commits) {
+	if isPrivateLine {
 		rewritable, err := listRewritable(ctx, local)
 		if err != nil {
 			return oid.Zero, err

@@ -15,7 +15,7 @@ import (
 // One of omitted stays if it is a merge that brings a copied commit to the first-parent line.
 func PlanOmission(ctx context.Context, repo *gitrepo.Repository, tip, onto oid.ID, omitted []oid.ID) (Rewriting, error) {
 	rewriting := Rewriting{Onto: onto, IsOmitted: map[oid.ID]bool{}}
-	commits, err := repo.ListCommits(ctx, tip.String(), "^"+onto.String())
+	commits, err := repo.ListRange(onto, tip)
 	if err != nil {
 		return rewriting, err
 	}

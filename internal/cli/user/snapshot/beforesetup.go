@@ -72,7 +72,7 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 // addUnrecordedResolutions adds the incoming version of each unmergeable file that an unpushed merge gives new content.
 // That content may be an uncommitted edit from before the merge, which Git has left in place at the conflict.
 func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, versions unseenVersions) error {
-	merges, err := history.ListUnpushed(ctx, repo, repo.Head, "--merges")
+	merges, err := history.ListUnpushedMerges(ctx, repo, repo.Head)
 	if err != nil {
 		return err
 	}

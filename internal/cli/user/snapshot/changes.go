@@ -13,7 +13,6 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -97,14 +96,10 @@ func FindUnmergeableOnDisk(ctx context.Context, repo *gitrepo.Repository, paths 
 
 func findUnmergeableWith(ctx context.Context, repo *gitrepo.Repository, paths []string, hasBinaryContent func(path string) bool) (map[string]bool, error) {
 	queried := slices.Concat(paths, listOwnerPaths(paths))
-	output, err := repo.Git.WithInput(gitcli.JoinFields(queried)).Read(ctx, "check-attr", "-z", "--stdin", "lockable", "filter", "merge")
+	statesByPath, err := repo.LookUpAttributes(ctx, queried, "lockable", "filter", "merge")
 	attributesByPath, isInLFS := map[string]gitattr.Attributes{}, map[string]bool{}
-	// Each path has three records of the form (path, attribute, value).
-	for fields := range slices.Chunk(gitcli.SplitFields(output), 9) {
-		if len(fields) == 9 {
-			attributesByPath[fields[0]] = gitattr.Attributes{Lockable: parseState(fields[2]), Merge: parseState(fields[8])}
-			isInLFS[fields[0]] = fields[5] == "lfs"
-		}
+	for path, states := range statesByPath {
+		attributesByPath[path], isInLFS[path] = gitattr.Attributes{Lockable: states[0], Merge: states[2]}, states[1] == "=lfs"
 	}
 	isUnmergeable := func(path string, isBinary func(string) bool) bool {
 		attributes := attributesByPath[path]
@@ -132,10 +127,4 @@ func listOwnerPaths(paths []string) (owners []string) {
 func isDirectoryOnDisk(repo *gitrepo.Repository, path string) bool {
 	info, err := os.Lstat(repo.GetAbsolutePath(path))
 	return err == nil && info.IsDir()
-}
-
-// parseState decodes a value that "git check-attr" prints.
-func parseState(value string) gitattr.State {
-	states := map[string]gitattr.State{"set": gitattr.Set, "unset": gitattr.Unset, "unspecified": gitattr.Unspecified}
-	return cmp.Or(states[value], gitattr.State("="+value))
 }

@@ -176,7 +176,7 @@ func IsBinaryBlob(repo *gitrepo.Repository, file gitrepo.File) bool {
 	if !file.Mode.IsRegular() {
 		return false
 	}
-	content, _ := repo.Objects.Read(repo.Git, file.ID, object.TypeBlob) // A failure gives no content.
+	content, _ := repo.Objects.ReadBlob(file.ID) // A failure gives no content.
 	return isBinary(bufio.NewReaderSize(bytes.NewReader(content), binaryProbeSize))
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"causal.example/causal/internal/cli/user/conversion"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/git/gitcli"
 )
 
 // FindCorruptions returns, by path, the conversions that would change the binary working files among paths.
@@ -16,28 +15,27 @@ func FindCorruptions(ctx context.Context, repo *gitrepo.Repository, paths []stri
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	arguments := append([]string{"check-attr", "-z", "--stdin", "filter"}, conversion.AttributeNames...)
-	output, err := repo.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, arguments...)
+	names := append([]string{"filter"}, conversion.AttributeNames...)
+	statesByPath, err := repo.LookUpAttributes(ctx, paths, names...)
 	if err != nil {
 		return nil, err
 	}
 	corruptions := map[string]conversion.Corruption{}
-	// Each path has one record of the form (path, attribute, value) for each attribute.
-	for fields := range slices.Chunk(gitcli.SplitFields(output), 3*(1+len(conversion.AttributeNames))) {
+	for path, states := range statesByPath {
 		attributes := conversion.Attributes{}
-		for record := range slices.Chunk(fields, 3) {
-			attributes[record[1]] = record[2]
+		for index, state := range states {
+			attributes[names[index]] = state.Format()
 		}
 		// Git converts the output of a filter, such as an LFS pointer, and not the file.
 		if key := "filter." + attributes["filter"]; repo.Config.Get(key+".clean")+repo.Config.Get(key+".process") != "" {
 			continue
 		}
-		corruption, err := findFileCorruption(repo.GetAbsolutePath(fields[0]), attributes)
+		corruption, err := findFileCorruption(repo.GetAbsolutePath(path), attributes)
 		if err != nil {
 			return nil, err
 		}
 		if corruption.Attributes != "" {
-			corruptions[fields[0]] = corruption
+			corruptions[path] = corruption
 		}
 	}
 	return corruptions, nil

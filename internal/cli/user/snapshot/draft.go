@@ -12,9 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -41,11 +39,7 @@ func ListDrafts(ctx context.Context, repo *gitrepo.Repository, tips ...oid.ID) (
 	if len(tips) == 0 {
 		return nil, nil
 	}
-	var otherTips []string
-	for _, tip := range tips[1:] {
-		otherTips = append(otherTips, tip.String())
-	}
-	commits, err := history.ListUnpushed(ctx, repo, tips[0], otherTips...)
+	commits, err := history.ListUnpushed(ctx, repo, tips...)
 	drafts := make([]Draft, len(commits))
 	for index := 0; err == nil && index < len(commits); index++ {
 		drafts[index], err = describeCommit(ctx, repo, commits[index])
@@ -54,7 +48,7 @@ func ListDrafts(ctx context.Context, repo *gitrepo.Repository, tips ...oid.ID) (
 }
 
 func describeCommit(ctx context.Context, repo *gitrepo.Repository, id oid.ID) (Draft, error) {
-	if cached, isCached := repo.Objects.Drafts.Load(id); isCached {
+	if cached, isCached := repo.Drafts.Load(id); isCached {
 		return cached.(Draft), nil
 	}
 	commit, err := repo.ReadCommit(id)
@@ -64,7 +58,7 @@ func describeCommit(ctx context.Context, repo *gitrepo.Repository, id oid.ID) (D
 	draft, err := DescribeTree(ctx, repo, commit.Tree, commit.Parents...)
 	draft.ID, draft.Message = id, commit.Message
 	if err == nil {
-		repo.Objects.Drafts.Store(id, draft)
+		repo.Drafts.Store(id, draft)
 	}
 	return draft, err
 }
@@ -125,7 +119,7 @@ func DescribeFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrep
 }
 
 func describeBlob(repo *gitrepo.Repository, change *DraftChange) error {
-	content, err := repo.Objects.Read(repo.Git, change.ID, object.TypeBlob)
+	content, err := repo.Objects.ReadBlob(change.ID)
 	pointer, isPointer := lfspointer.Parse(content)
 	change.IsOpaque = isPointer || isBinary(bufio.NewReaderSize(bytes.NewReader(content), binaryProbeSize))
 	change.addEvidence(func(maxSize int64) []byte {
@@ -152,14 +146,10 @@ func (d *DraftChange) addEvidence(readContent func(maxSize int64) []byte) {
 
 // FindLFSPaths has, for each of paths, whether the local attributes store it in LFS.
 func FindLFSPaths(ctx context.Context, repo *gitrepo.Repository, paths []string) (map[string]bool, error) {
-	if len(paths) == 0 {
-		return nil, nil
-	}
-	output, err := repo.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "filter")
-	isInLFS := map[string]bool{}
-	// Each path has a record of the form (path, attribute, value).
-	for fields := range slices.Chunk(gitcli.SplitFields(output), 3) {
-		isInLFS[fields[0]] = fields[len(fields)-1] == "lfs"
+	statesByPath, err := repo.LookUpAttributes(ctx, paths, "filter")
+	isInLFS := make(map[string]bool, len(paths))
+	for path, states := range statesByPath {
+		isInLFS[path] = states[0] == "=lfs"
 	}
 	return isInLFS, err
 }

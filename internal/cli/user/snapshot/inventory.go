@@ -104,12 +104,11 @@ func CommitInventory(ctx context.Context, repo *gitrepo.Repository, inventory In
 		}
 	}
 	date := cmp.Or(os.Getenv("GIT_COMMITTER_DATE"), savedAt.Format(time.RFC3339))
-	git := repo.Git.WithEnvironment("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date).WithInput(message)
 	commit, tree := repo.Head, head.Tree
 	for _, files := range [][]gitrepo.File{staged, final} {
 		newTree, err := repo.ReplaceFiles(ctx, tree, files)
 		if err == nil && newTree != tree {
-			commit, err = repo.CommitTree(ctx, git, newTree, commit)
+			commit, err = repo.GetCommitWriter().CreateDated(ctx, date, newTree, message, commit)
 		}
 		if tree = newTree; err != nil {
 			return oid.Zero, err

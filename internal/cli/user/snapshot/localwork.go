@@ -3,13 +3,12 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
@@ -27,19 +26,18 @@ type Stash struct {
 
 // ListStashes returns the stash, which all worktrees share, newest first, and then the autostash of an unfinished rebase or merge.
 func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error) {
-	output, err := repo.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "--no-show-signature",
-		"--format=%ct %H", "refs/stash", "--")
+	entries, err := repo.ReadReflog(ctx, "refs/stash")
 	if err != nil {
 		return nil, err
 	}
 	var stashes []Stash
-	for line := range strings.Lines(output) {
-		commitTime, id, _, err := parseDatedCommit(line)
+	for _, entry := range entries {
+		commit, err := repo.Objects.ReadCommit(entry.Commit)
 		if err != nil {
 			return nil, err
 		}
-		stash := Stash{Name: fmt.Sprintf("stash@{%d}", len(stashes)), Time: commitTime}
-		if err := readStash(ctx, repo, id, &stash); err != nil {
+		stash := Stash{Name: fmt.Sprintf("stash@{%d}", len(stashes)), Time: commit.Committer.Time}
+		if err := readStash(ctx, repo, entry.Commit, &stash); err != nil {
 			return nil, err
 		}
 		stashes = append(stashes, stash)
@@ -80,53 +78,35 @@ func readStash(ctx context.Context, repo *gitrepo.Repository, id oid.ID, stash *
 
 // ListActiveBranches returns the tips of the local branches that were committed to after since, or have unpushed commits.
 func ListActiveBranches(ctx context.Context, repo *gitrepo.Repository, since time.Time) (map[string]oid.ID, error) {
-	output, err := repo.Git.Read(ctx, "for-each-ref",
-		"--format=%(committerdate:unix) %(objectname) %(refname:lstrip=2)", "refs/heads/")
+	tips, err := repo.ListRefs(ctx, refdb.BranchPrefix, refdb.BranchPrefix)
 	if err != nil {
 		return nil, err
 	}
-	listUnpushed := sync.OnceValues(func() ([]oid.ID, error) {
-		return gitrepo.ReadIDs(ctx, repo.Git, "rev-list", "--branches", "--not", "--remotes="+repo.Remote)
-	})
-	tips := map[string]oid.ID{}
-	for line := range strings.Lines(output) {
-		commitTime, tip, branch, err := parseDatedCommit(line)
+	var olderTips []oid.ID
+	isActive := map[string]bool{}
+	for branch, tip := range tips {
+		commit, err := repo.Objects.ReadCommit(tip)
 		if err != nil {
 			return nil, err
 		}
-		isActive := commitTime.After(since) || branch == repo.Branch
-		if !isActive {
-			unpushed, err := listUnpushed()
-			if err != nil {
-				return nil, err
-			}
-			isActive = slices.Contains(unpushed, tip)
-		}
-		if isActive {
-			tips[branch] = tip
+		if isActive[branch] = branch == repo.Branch || commit.Committer.Time.After(since); !isActive[branch] {
+			olderTips = append(olderTips, tip)
 		}
 	}
-	return tips, nil
-}
-
-// parseDatedCommit decodes a line with a Unix time, a commit's id and an optional name.
-func parseDatedCommit(line string) (commitTime time.Time, id oid.ID, name string, err error) {
-	timeText, rest, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-	idText, name, _ := strings.Cut(rest, " ")
-	seconds, _ := strconv.ParseInt(timeText, 10, 64) // Git prints nothing for a malformed date.
-	id, err = oid.Parse(idText)
-	return time.Unix(seconds, 0), id, name, err
+	unpushed, err := history.ListUnpushed(ctx, repo, olderTips...)
+	maps.DeleteFunc(tips, func(branch string, tip oid.ID) bool { return !isActive[branch] && !slices.Contains(unpushed, tip) })
+	return tips, err
 }
 
 // ListOwnDifferences returns the changes of each unpushed ancestor of tip that is neither a merge nor a carry.
 func ListOwnDifferences(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (all []gitrepo.Difference, _ error) {
-	commits, err := history.ListUnpushed(ctx, repo, tip, "--no-merges")
+	commits, err := history.ListUnpushed(ctx, repo, tip)
 	for _, id := range commits {
 		commit, err := repo.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
-		if gitrepo.HasCarryTrailer(commit.Message) {
+		if len(commit.Parents) > 1 || gitrepo.HasCarryTrailer(commit.Message) {
 			continue
 		}
 		differences, err := history.DiffWithParent(ctx, repo, id)

@@ -14,7 +14,7 @@ func IsOpaque(repo *gitrepo.Repository, file gitrepo.File) bool {
 	isOpaque := file.Mode == object.ModeSymlink
 	if file.Mode.IsRegular() {
 		// A blob that cannot be read counts as text, and its checkout reports the error.
-		_ = repo.Objects.Stream(repo.Git, file.ID, object.TypeBlob, func(content io.Reader, _ int64) error {
+		_ = repo.Objects.StreamBlob(file.ID, func(content io.Reader, _ int64) error {
 			reader := bufio.NewReaderSize(content, binaryProbeSize)
 			prefix, _ := reader.Peek(lfspointer.MaxSize + 1) // A short blob gives all of its content.
 			_, isPointer := lfspointer.Parse(prefix)

@@ -42,10 +42,7 @@ func findUnfinishedWrites(ctx context.Context, repo *gitrepo.Repository, changes
 	if err != nil {
 		return nil, err
 	}
-	isLocal, err := repo.FindLocalObjects(ctx, trees, "--objects", "--filter=tree:0")
-	if err != nil {
-		return nil, err
-	}
+	isLocal := repo.Objects.FindPresent(trees)
 	trees = slices.DeleteFunc(trees, func(tree oid.ID) bool { return !isLocal[tree] })
 	working, err := ReadWorkingFiles(ctx, repo, ListChangedPaths(changes, func(Change) bool { return true }), false)
 	if err != nil {
@@ -74,10 +71,7 @@ func selectLocalBlobs(ctx context.Context, repo *gitrepo.Repository, files []git
 	for index, file := range files {
 		blobs[index] = file.ID
 	}
-	isLocal, err := repo.FindLocalObjects(ctx, blobs, "--objects")
-	if err != nil {
-		return nil, nil, err
-	}
+	isLocal := repo.Objects.FindPresent(blobs)
 	files = slices.DeleteFunc(slices.Clone(files), func(file gitrepo.File) bool { return !isLocal[file.ID] })
 	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, repo, files)
 	pointers := map[oid.ID]lfspointer.Pointer{}

@@ -15,7 +15,6 @@ import (
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 )
 
 // Git reports a file as modified that nobody has edited, in three cases:
@@ -67,7 +66,7 @@ func compareWorkingFile(repo *gitrepo.Repository, file gitrepo.File) (similarity
 	}
 	defer working.Close()
 	var smallBlob []byte
-	err = repo.Objects.Stream(repo.Git, file.ID, object.TypeBlob, func(content io.Reader, size int64) (err error) {
+	err = repo.Objects.StreamBlob(file.ID, func(content io.Reader, size int64) (err error) {
 		if size <= lfspointer.MaxSize {
 			if smallBlob, err = io.ReadAll(content); err != nil {
 				return err

@@ -477,7 +477,7 @@ func listUnseenResolutions(ctx context.Context, repo *gitrepo.Repository, tip oi
 	if tip.IsZero() || len(versions) == 0 {
 		return nil, nil
 	}
-	merges, err := history.ListUnpushed(ctx, repo, tip, "--merges")
+	merges, err := history.ListUnpushedMerges(ctx, repo, tip)
 	for _, merge := range merges {
 		commit, err := repo.ReadCommit(merge)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/localstate"
@@ -52,7 +53,9 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	}
 	// A command calls RecordIndex once, at its end.
 	repo.Git = repo.Git.WithEnvironment(worktree.SkipVariable + "=1")
-	for _, setting := range append(ListMissingIdentity(repo.Config, credentials.User), LFSSettings...) {
+	missingIdentity := ListMissingIdentity(repo.Config, credentials.User)
+	repo.Config = append(repo.Config, missingIdentity...)
+	for _, setting := range append(missingIdentity, LFSSettings...) {
 		repo.Git = repo.Git.WithSetting(setting.Key, setting.Value)
 	}
 	for _, key := range remote.ListTransferAgentKeys(repo.Config) {
@@ -67,6 +70,7 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 		return nil, err
 	}
 	clone := &Workspace{Repo: repo, Server: server, Store: localstate.NewStore(repo.CommonDirectory), Reporter: reporter}
+	repo.FetchBlobs = func(ids []oid.ID) error { return gittransfer.FetchBlobs(ctx, repo, ids) }
 	repo.MayRewind = func(ctx context.Context, branch string) (bool, error) {
 		return mayRewindTrackingRef(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, branch)
 	}

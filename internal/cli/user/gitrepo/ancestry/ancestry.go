@@ -132,14 +132,14 @@ func (g *Graph) ListCommits(tips, excluded []oid.ID) ([]oid.ID, error) {
 	return g.listExclusive(tips, excluded, math.MaxInt)
 }
 
-// ListFirstParents is ListCommits that follows only first parents from tip.
-func (g *Graph) ListFirstParents(tip oid.ID, excluded []oid.ID) ([]oid.ID, error) {
-	return g.listExclusive([]oid.ID{tip}, excluded, 1)
+// ListFirstParents is ListCommits that follows only first parents from tips.
+func (g *Graph) ListFirstParents(tips, excluded []oid.ID) ([]oid.ID, error) {
+	return g.listExclusive(tips, excluded, 1)
 }
 
 // FindForkPoint returns the nearest commit on the first-parent line of tip that is an ancestor of excluded, or zero.
 func (g *Graph) FindForkPoint(tip oid.ID, excluded []oid.ID) (oid.ID, error) {
-	exclusive, err := g.ListFirstParents(tip, excluded)
+	exclusive, err := g.ListFirstParents([]oid.ID{tip}, excluded)
 	if err != nil || len(exclusive) == 0 {
 		return tip, err
 	}

@@ -120,7 +120,7 @@ func checkLists(t *testing.T, repository gittest.Repository, graph *ancestry.Gra
 		require.Equal(t, repository.ListIDs("rev-list", "--topo-order", "--reverse", tip.String(), "--not", excluded[0].String(), excluded[1].String()), listed)
 	}
 	expected, expectedForkPoint := subtract(repository.ListIDs("rev-list", "--first-parent", "--reverse", tip.String()))
-	listed, err = graph.ListFirstParents(tip, excluded)
+	listed, err = graph.ListFirstParents([]oid.ID{tip}, excluded)
 	require.NoError(t, err)
 	require.Equal(t, expected, listed)
 	forkPoint, err := graph.FindForkPoint(tip, excluded)

@@ -119,3 +119,23 @@ func (w Writer) rebaseCommit(original *object.Commit, tree oid.ID, parents []oid
 func formatDate(date time.Time) string {
 	return fmt.Sprintf("@%d %s", date.Unix(), date.Format("-0700"))
 }
+
+// GetCommitterEmail returns the address that the user's commits get.
+func (w Writer) GetCommitterEmail(ctx context.Context) (string, error) {
+	if committer, isComplete := w.getSignature("committer", time.Time{}); isComplete {
+		return committer.Email, nil
+	}
+	identity, err := w.Git.Read(ctx, "var", "GIT_COMMITTER_IDENT")
+	_, rest, _ := strings.Cut(identity, "<")
+	email, _, _ := strings.Cut(rest, ">")
+	return email, err
+}
+
+// CreateDated is Create with date, in any format of Git, as the time of the author and of the committer.
+func (w Writer) CreateDated(ctx context.Context, date string, tree oid.ID, message string, parents ...oid.ID) (oid.ID, error) {
+	git := w.Git.WithEnvironment("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date).WithInput(message)
+	if w.IsSigningEnabled() {
+		return runCommitTree(ctx, git, tree, parents, "-S")
+	}
+	return runCommitTree(ctx, git, tree, parents)
+}

@@ -56,15 +56,16 @@ func readLoose(path string, length int64) (storedObject, error) {
 	return stored, nil
 }
 
-func decodeLoose(compressed io.Reader, length, maxSize int64) (stored storedObject, err error) {
+// decodeLooseHeader returns the type and size of a loose object, and a reader of its content.
+func decodeLooseHeader(compressed io.Reader) (stored storedObject, content *bufio.Reader, err error) {
 	inflater, err := zlib.NewReader(compressed)
 	if err != nil {
-		return stored, err
+		return stored, nil, err
 	}
-	reader := bufio.NewReaderSize(inflater, maxLooseHeaderLength)
-	header, err := reader.ReadSlice(0)
+	content = bufio.NewReaderSize(inflater, maxLooseHeaderLength)
+	header, err := content.ReadSlice(0)
 	if err != nil {
-		return stored, fmt.Errorf("header: %w", err)
+		return stored, nil, fmt.Errorf("header: %w", err)
 	}
 	typeName, sizeText, _ := strings.Cut(string(header[:len(header)-1]), " ")
 	for candidate := object.TypeCommit; candidate.IsValid(); candidate++ {
@@ -72,15 +73,25 @@ func decodeLoose(compressed io.Reader, length, maxSize int64) (stored storedObje
 			stored.objectType = candidate
 		}
 	}
-	stored.size, err = strconv.ParseInt(sizeText, 10, 64)
-	if err != nil || stored.size < 0 || stored.size > maxSize || stored.objectType == 0 {
-		return stored, fmt.Errorf("header %q is invalid", header)
+	if stored.size, err = strconv.ParseInt(sizeText, 10, 64); err != nil || stored.size < 0 || stored.objectType == 0 {
+		return stored, nil, fmt.Errorf("header %q is invalid", header)
 	}
-	stored.prefix = make([]byte, min(stored.size, length))
-	if _, err := io.ReadFull(reader, stored.prefix); err != nil || stored.size > length {
+	return stored, content, nil
+}
+
+func decodeLoose(compressed io.Reader, length, maxSize int64) (storedObject, error) {
+	stored, content, err := decodeLooseHeader(compressed)
+	if err != nil {
 		return stored, err
 	}
-	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+	if stored.size > maxSize {
+		return stored, fmt.Errorf("the file is too short for %d bytes", stored.size)
+	}
+	stored.prefix = make([]byte, min(stored.size, length))
+	if _, err := io.ReadFull(content, stored.prefix); err != nil || stored.size > length {
+		return stored, err
+	}
+	if _, err := content.ReadByte(); !errors.Is(err, io.EOF) {
 		return stored, errors.Join(fmt.Errorf("the content does not end after %d bytes", stored.size), err)
 	}
 	return stored, nil

@@ -5,10 +5,13 @@
 package objectdb
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
+	"os"
 	"slices"
 	"sync"
 
@@ -26,7 +29,7 @@ type MissingError struct {
 func (e *MissingError) Error() string { return fmt.Sprintf("%s %s is not in the clone", e.Type, e.ID) }
 
 // FetchFunc downloads the objects ids into a partial clone.
-type FetchFunc func(ids []oid.ID) error
+type FetchFunc func(objectType object.Type, ids []oid.ID) error
 
 // DB is an object directory and its alternates. It is safe for concurrent use, and needs no closing.
 type DB struct {
@@ -86,7 +89,7 @@ func (db *DB) read(id oid.ID, expectedType object.Type, length int64) (storedObj
 	}
 	stored, err := db.readLocal(id, length)
 	if errors.Is(err, fs.ErrNotExist) && db.fetch != nil {
-		if err := db.fetch([]oid.ID{id}); err != nil {
+		if err := db.fetch(expectedType, []oid.ID{id}); err != nil {
 			return stored, fmt.Errorf("fetch %s %s: %w", expectedType, id, err)
 		}
 		stored, err = db.readLocal(id, length)
@@ -183,7 +186,7 @@ func (db *DB) ListMissing(ids []oid.ID) []oid.ID {
 	return slices.DeleteFunc(missing, isPacked)
 }
 
-// Prefetch fetches those of ids that a partial clone lacks, in one request.
+// Prefetch fetches those of the blobs ids that a partial clone lacks, in one request.
 func (db *DB) Prefetch(ids []oid.ID) error {
 	if db.fetch == nil {
 		return nil
@@ -193,5 +196,33 @@ func (db *DB) Prefetch(ids []oid.ID) error {
 		return nil
 	}
 	slices.SortFunc(missing, func(left, right oid.ID) int { return slices.Compare(left[:], right[:]) })
-	return db.fetch(slices.Compact(missing))
+	return db.fetch(object.TypeBlob, slices.Compact(missing))
+}
+
+// FindPresent returns the set of those of ids that the clone has. It never fetches.
+func (db *DB) FindPresent(ids []oid.ID) map[oid.ID]bool {
+	isPresent := make(map[oid.ID]bool, len(ids))
+	for _, id := range ids {
+		isPresent[id] = true
+	}
+	for _, id := range db.ListMissing(ids) {
+		delete(isPresent, id)
+	}
+	return isPresent
+}
+
+// StreamBlob passes a blob to consume, which need not read all of it. A loose blob, as one that was
+// just added and may exceed object.MaxBlobSize, is not held in memory.
+func (db *DB) StreamBlob(id oid.ID, consume func(content io.Reader, size int64) error) error {
+	if file, err := os.Open(getLoosePath(db.directory, id)); err == nil {
+		defer file.Close()
+		if stored, content, err := decodeLooseHeader(file); err == nil && stored.objectType == object.TypeBlob {
+			return consume(content, stored.size)
+		}
+	}
+	content, err := db.ReadBlob(id)
+	if err != nil {
+		return err
+	}
+	return consume(bytes.NewReader(content), int64(len(content)))
 }

@@ -168,7 +168,7 @@ func TestPartialCloneFetchesAbsentBlobsInOneBatch(t *testing.T) {
 	clone := origin.At(t.TempDir())
 	clone.Run("clone", "--filter=blob:none", "--no-checkout", "file://"+origin.GetPath(""), ".")
 	var batchSizes []int
-	db := objectdb.Open(clone.GetPath(".git/objects"), func(ids []oid.ID) error {
+	db := objectdb.Open(clone.GetPath(".git/objects"), func(_ object.Type, ids []oid.ID) error {
 		batchSizes = append(batchSizes, len(ids))
 		for _, id := range ids {
 			clone.Run("-c", "fetch.negotiationAlgorithm=noop", "fetch", "origin", id.String())

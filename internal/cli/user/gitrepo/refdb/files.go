@@ -87,7 +87,7 @@ func (f *filesFormat) resolve(name string) (Ref, error) {
 			}
 			break
 		}
-		if name = string(bytes.TrimSpace(target)); !isValidName(name) {
+		if name = string(bytes.TrimSpace(target)); !IsValidName(name) {
 			break
 		}
 		ref.Target = name
@@ -153,7 +153,7 @@ func (f *filesFormat) listLoose(prefix string) (map[string]Ref, error) {
 			return err
 		}
 		name := prefix + filepath.ToSlash(path[len(root)+1:])
-		if err != nil || entry.IsDir() || !isValidName(name) {
+		if err != nil || entry.IsDir() || !IsValidName(name) {
 			return nil
 		}
 		reads.Go(func() error {

@@ -61,7 +61,7 @@ func (s *Store) ReadHead(ctx context.Context) (Head, error) {
 
 // Read returns the object of a full ref name, or of a name such as MERGE_HEAD. It returns zero if the ref is absent or its name invalid.
 func (s *Store) Read(ctx context.Context, name string) (oid.ID, error) {
-	if !isValidName(name) {
+	if !IsValidName(name) {
 		return oid.Zero, nil
 	}
 	ref, err := s.format.read(ctx, name)
@@ -71,7 +71,7 @@ func (s *Store) Read(ctx context.Context, name string) (oid.ID, error) {
 // List returns the refs below prefix, which starts with "refs/" and ends with "/", in order of their names.
 // Like Git, it omits a ref that is broken or points to an absent ref.
 func (s *Store) List(ctx context.Context, prefix string) ([]Ref, error) {
-	if !isValidName(prefix + "x") {
+	if !IsValidName(prefix + "x") {
 		return nil, nil
 	}
 	return s.format.list(ctx, prefix)
@@ -87,8 +87,8 @@ func (s *Store) ListIDs(ctx context.Context, prefix string) ([]oid.ID, error) {
 	return ids, err
 }
 
-// isValidName applies those rules of git-check-ref-format(1) that keep name from naming another file or a revision.
-func isValidName(name string) bool {
+// IsValidName applies those rules of git-check-ref-format(1) that keep name from naming another file or a revision.
+func IsValidName(name string) bool {
 	for component := range strings.SplitSeq(name, "/") {
 		if component == "" || component[0] == '.' || strings.HasSuffix(component, ".lock") {
 			return false

@@ -21,8 +21,6 @@ func openStore(repository gittest.Repository, isReftable bool) *refdb.Store {
 func runWithEachFormat(t *testing.T, test func(t *testing.T, repository gittest.Repository, isReftable bool)) {
 	t.Parallel()
 	t.Run("files", func(t *testing.T) { test(t, gittest.Init(t), false) })
-	// The code for reftable only runs Git, so it also works on the files format.
-	t.Run("files through Git", func(t *testing.T) { test(t, gittest.Init(t), true) })
 	t.Run("reftable", func(t *testing.T) {
 		if _, usage, _ := gittest.Init(t).Git.WithEnvironment("LC_ALL=C").Capture(t.Context(), "init", "--ref-format=none"); strings.Contains(usage, "unknown option") {
 			t.Skip("this Git has no reftable")

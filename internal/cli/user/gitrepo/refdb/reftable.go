@@ -28,14 +28,15 @@ func (f reftableFormat) read(ctx context.Context, name string) (ref Ref, err err
 		}
 		return ref, err
 	}
-	// Both commands exit with 1 for "none".
 	if name == "HEAD" {
 		if ref.Target, err = f.git.Read(ctx, "symbolic-ref", "--quiet", name); err != nil && !gitcli.HasExitCode(err, 1) {
 			return ref, err
 		}
 	}
-	output, err := f.git.Read(ctx, "rev-parse", "--verify", "--quiet", "--end-of-options", name)
-	if gitcli.HasExitCode(err, 1) {
+	// Unlike rev-parse, this ignores a branch called name.
+	const exitCodeFatal = 128
+	output, err := f.git.Read(ctx, "show-ref", "--verify", "--hash", name)
+	if gitcli.HasExitCode(err, exitCodeFatal) {
 		return ref, nil
 	}
 	if err == nil {
