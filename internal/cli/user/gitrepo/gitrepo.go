@@ -68,6 +68,8 @@ type Repository struct {
 	Prefix string
 	// FetchBlobs, if set, replaces "git fetch" for the absent blobs of a partial clone.
 	FetchBlobs func(ids []oid.ID) error
+	// Observations has the working files that were hashed or written.
+	Observations worktree.Observations
 	// Drafts caches, by commit, what package snapshot derives from it.
 	Drafts sync.Map
 

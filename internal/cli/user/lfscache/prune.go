@@ -132,8 +132,8 @@ func (c Cache) SelectLostVersions(ctx context.Context, files []lfsfiles.PointerF
 		if isOnServer[file.Pointer] {
 			continue
 		}
-		// Hashing runs the clean filter of Git LFS, which stores the file's content.
-		if _, err := snapshot.HashWorkingFile(ctx, c.WorkingCopy, file.Path); err != nil {
+		// The working file may still have the content.
+		if _, err := snapshot.ReadWorkingFiles(ctx, c.WorkingCopy, []string{file.Path}, true); err != nil {
 			return nil, err
 		}
 		if !store.HasObject(file.Pointer) {
