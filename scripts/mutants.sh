@@ -36,11 +36,11 @@ apply_mutant() {
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && chain.holder != pusher:'
     ;;
   reversed_queue) # The last waiter gets a free file.
-    replace_text internal/server/repo/queuecycle.go 'waiters = waiters[:index]' 'waiters = waiters[index+1:]'
+    replace_text internal/server/locks/queuecycle.go 'waiters = waiters[:index]' 'waiters = waiters[index+1:]'
     ;;
   unreported_lock) # A grant may commit after its request was answered as unknown, and its lock stays.
-    replace_text internal/server/repo/lock.go 'state.ReplicaFence(proposerName).Require(w.txn)' ''
-    replace_text internal/server/repo/withdraw.go 's.abandoned.addGrant(grant)' ''
+    replace_text internal/server/locks/lock.go 'state.ReplicaFence(proposerName).Require(w.Txn)' ''
+    replace_text internal/server/withdrawal/withdraw.go 's.abandoned.addGrant(grant)' ''
     ;;
   wiped_voter) # A replica with an empty disk takes its old member id back, and no peer objects.
     replace_text internal/consensus/core/core.go 'MemberId: generateID(c.random)}' 'MemberId: uint64(c.name[0])}'

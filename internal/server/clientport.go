@@ -118,7 +118,7 @@ func (r *replica) addHealthChecks(next http.Handler) http.Handler {
 // leaves out the details, since the caller is anonymous.
 func (r *replica) checkHealth() string {
 	switch err := r.node.GetStatus().Err; {
-	case errors.Is(err, consensus.ErrRemoved) && r.repo.CountProvisionalPushes() > 0:
+	case errors.Is(err, consensus.ErrRemoved) && r.repo.Provisional.CountProvisionalPushes() > 0:
 		return "this replica was removed, and has provisional pushes that it cannot replay; its log lists them"
 	case diskspace.IsFull(err):
 		return "this replica's disk is full; it takes writes again by itself once the disk has room"

@@ -89,7 +89,7 @@ func (m *metrics) registerReplica(r *replica, handler *httpapi.Handler) {
 		samples.writeObjects(r.objects.GetStatistics())
 		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(handler.CountWatchers()))
 		samples.writeCounter("causal_quota_refusals_total", "Requests refused for their user's request rate or watches.", handler.CountQuotaRefusals())
-		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.CountProvisionalPushes()))
+		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.Provisional.CountProvisionalPushes()))
 		if freeBytes, err := r.directory.GetFreeBytes(); err == nil {
 			samples.writeGauge("causal_data_free_bytes", "Free space in the data directory's file system.", float64(freeBytes))
 		}

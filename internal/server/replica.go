@@ -50,7 +50,7 @@ type replica struct {
 	node     *consensus.Node
 	database *state.Database
 	accounts *accounts.Service
-	repo     *repo.Service
+	repo     *repo.Services
 
 	// startedNode is node for the peer port, which opens before node is set.
 	startedNode atomic.Pointer[consensus.Node]

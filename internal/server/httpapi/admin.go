@@ -6,7 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/probe"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/evaluation"
 )
 
 // metricsPattern is served while a replica catches up, like statusPattern.
@@ -106,16 +106,16 @@ func (h *Handler) offboardUser(call *exchange, _ struct{}) (reply api.OffboardRe
 		return reply, err
 	}
 	for _, repository := range list.Repositories {
-		request := repo.Request{Repository: repository.Name, Caller: call.caller}
-		count, err := h.config.Repo.ReleaseAllOfUser(call.ctx, request, user.Name, "offboarded")
+		request := evaluation.Request{Repository: repository.Name, Caller: call.caller}
+		count, err := h.config.Repo.Locks.ReleaseAllOfUser(call.ctx, request, user.Name, "offboarded")
 		if err != nil {
 			return reply, err
 		}
 		reply.ReleasedLockCount += count
-		if err := h.config.Repo.DropPrivateBranchesOfUser(call.ctx, request, user.Name); err != nil {
+		if err := h.config.Repo.Pushes.DropPrivateBranchesOfUser(call.ctx, request, user.Name); err != nil {
 			return reply, err
 		}
-		blocking, err := h.config.Repo.ListBlockingEdits(call.ctx, request, user.Name)
+		blocking, err := h.config.Repo.Queries.ListBlockingEdits(call.ctx, request, user.Name)
 		if err != nil {
 			return reply, err
 		}

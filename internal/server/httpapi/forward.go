@@ -21,7 +21,7 @@ const missingRevisionsPattern = "POST " + repositoryRoot + "/revisions/missing"
 
 // forwardablePatterns are the routes that read Git objects and write nothing. A replica whose disk has no room for a
 // repository's latest objects has a peer answer them, with the client's credentials. Lock requests and branch
-// registrations are not among them, because only the client's replica may propose their commands: see repo.LockEvaluationPath.
+// registrations are not among them, because only the client's replica may propose their commands: see locks.LockEvaluationPath.
 var forwardablePatterns = map[string]bool{
 	"GET " + gitRoot + "/info/refs":               true,
 	"POST " + gitRoot + "/git-upload-pack":        true,
@@ -55,7 +55,7 @@ func (h *Handler) findSubstitute(call *exchange, row route) (_ peer.Address, isF
 
 // readsProvisionalTips reports whether the reply to call depends on pushes that only this replica has.
 func (h *Handler) readsProvisionalTips(call *exchange, row route) bool {
-	return (call.dialect == dialectGit || row.pattern == missingRevisionsPattern) && h.config.Repo.HasProvisionalTips(call.repository)
+	return (call.dialect == dialectGit || row.pattern == missingRevisionsPattern) && h.config.Repo.Provisional.HasProvisionalTips(call.repository)
 }
 
 // handleOrForward also forwards a request with a small body whose own handler finds the disk full.

@@ -83,7 +83,7 @@ func (h *Handler) writeRefListing(
 	call *exchange, service gitproto.Service, isSelected func(refName string) bool,
 	newReply func(gitproto.Listing) gitproto.RefReply,
 ) error {
-	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service, isSelected)
+	advertisement, err := h.config.Repo.Advertiser.AdvertiseRefs(call.ctx, call.getRepoRequest(), service, isSelected)
 	if err != nil {
 		return err
 	}
@@ -127,11 +127,11 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 	if err != nil {
 		return err
 	}
-	messages := h.config.Repo.ListNotices(call.getRepoRequest())
+	messages := h.config.Repo.Provisional.ListNotices(call.getRepoRequest())
 	if !h.config.Node.GetStatus().HasQuorum {
 		call.markStale(true)
 		messages = append(messages, staleFetchMessage)
-	} else if warning, err := h.config.Repo.DescribeStaleTips(call.ctx, call.repository); err != nil {
+	} else if warning, err := h.config.Repo.Advertiser.DescribeStaleTips(call.ctx, call.repository); err != nil {
 		return err
 	} else if warning != "" {
 		call.markStale(true)
@@ -294,5 +294,5 @@ func (f flushingWriter) Write(data []byte) (int, error) {
 }
 
 func (h *Handler) confirmAncestry(call *exchange, request api.AncestryList) (api.AncestryList, error) {
-	return h.config.Repo.ConfirmAncestry(call.ctx, call.getRepoRequest(), request)
+	return h.config.Repo.Advertiser.ConfirmAncestry(call.ctx, call.getRepoRequest(), request)
 }

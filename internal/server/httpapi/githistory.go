@@ -14,7 +14,7 @@ import (
 
 // serveHistory implements api.HistoryService.
 func (h *Handler) serveHistory(call *exchange) error {
-	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), gitproto.UploadPack, nil)
+	advertisement, err := h.config.Repo.Advertiser.AdvertiseRefs(call.ctx, call.getRepoRequest(), gitproto.UploadPack, nil)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/push"
 )
 
 const (
@@ -66,13 +66,13 @@ func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io
 	if request.HasSideband {
 		defer startKeepalives(call)()
 	}
-	push := repo.Push{Commands: request.Commands, Options: request.Options}
+	input := push.Input{Commands: request.Commands, Options: request.Options}
 	if request.HasPack() {
-		push.Pack = pack
+		input.Pack = pack
 	}
-	messages, err := h.config.Repo.Push(call.ctx, call.getRepoRequest(), push)
+	messages, err := h.config.Repo.Receiver.Push(call.ctx, call.getRepoRequest(), input)
 	if err == nil {
-		h.config.Repo.RecordAcknowledgements(call.repository, push.Commands)
+		h.config.Repo.Advertiser.RecordAcknowledgements(call.repository, input.Commands)
 	}
 	return messages, err
 }

@@ -12,7 +12,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/server/lockjson"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/locks"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -87,7 +87,7 @@ func (h *Handler) releaseLFSLock(call *exchange, request lfsUnlockRequest) (lfsL
 		// Without a sender, version 3.3 has looked the path up in all scopes.
 		repoRequest.ReleaseBranch = request.Ref.Name
 	}
-	reply, err := h.config.Repo.Release(call.ctx, repoRequest, release)
+	reply, err := h.config.Repo.Locks.Release(call.ctx, repoRequest, release)
 	switch {
 	case err != nil:
 		return lfsLockReply{}, err
@@ -118,12 +118,12 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 		filter.Branch = cmp.Or(filter.Branch, call.sender.Branch, call.sender.Upstream)
 	}
 	if filter.Path != "" && call.sender.NewBranch != "" {
-		if filter.Scope, err = h.config.Repo.FindSenderScope(call.ctx, call.getRepoRequest(), call.baseRevision, filter.Path); err != nil {
+		if filter.Scope, err = h.config.Repo.Locks.FindSenderScope(call.ctx, call.getRepoRequest(), call.baseRevision, filter.Path); err != nil {
 			return err
 		}
 	}
 	var list lockList
-	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
+	isStale, err := h.config.Repo.Locks.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing locks.LockListing) (err error) {
 		if filter.Path != "" && listing.Scope == "" {
 			listing.Files = preferOwnLock(listing.Files, call.caller.Name)
 		}
@@ -157,7 +157,7 @@ func (h *Handler) verifyLFSLocks(call *exchange, request lfsVerifyRequest) error
 	}
 	filter := api.LockFilter{Branch: strings.TrimPrefix(request.Ref.Name, api.SubmitRefPrefix)}
 	var list lockList
-	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
+	isStale, err := h.config.Repo.Locks.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing locks.LockListing) (err error) {
 		if listing.Scope == "" { // The ref is a tag or a new branch.
 			listing.Scope = api.DefaultScope
 			listing.Files = filterFiles(listing.Files, func(file *state.VersionedFile) bool { return file.Scope == api.DefaultScope })
@@ -197,7 +197,7 @@ func parsePageQuery(cursor string, limit uint64) (pageQuery, error) {
 
 // selectLocks returns a page of listing. isUnfiltered reports that listing has
 // all locks of its scope.
-func (h *Handler) selectLocks(call *exchange, listing repo.LockListing, page pageQuery, isUnfiltered bool) (list lockList, err error) {
+func (h *Handler) selectLocks(call *exchange, listing locks.LockListing, page pageQuery, isUnfiltered bool) (list lockList, err error) {
 	if isUnfiltered && page == (pageQuery{}) && !listing.MayOmitLocks {
 		list.chunks, err = h.lockCaches.getChunks(lockCacheKey{call.repository, listing.Scope}, listing.Sequence)
 		return list, err

@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/locks"
+	"causal.example/causal/internal/server/query"
 )
 
 // Sizes of a page of the audit log, in entries.
@@ -16,16 +18,16 @@ const (
 	maxAuditLimit     = 10_000
 )
 
-func (e *exchange) getRepoRequest() repo.Request {
-	return repo.Request{
+func (e *exchange) getRepoRequest() evaluation.Request {
+	return evaluation.Request{
 		Repository: e.repository, Caller: e.caller, Sender: e.sender, Arrival: e.arrival,
 		RequestID:  e.request.Header.Get(api.RequestIDHeader),
 		IsRepeated: e.request.Header.Get(api.RepeatHeader) == "true",
 	}
 }
 
-// serveUpdate returns the handler for a method of repo.Service that takes the body as it is.
-func serveUpdate[Request, Reply any](h *Handler, sizeLimit int64, update func(context.Context, repo.Request, Request) (Reply, error)) handlerFunc {
+// serveUpdate returns the handler for a method of a service that takes the body as it is.
+func serveUpdate[Request, Reply any](h *Handler, sizeLimit int64, update func(context.Context, evaluation.Request, Request) (Reply, error)) handlerFunc {
 	return serveJSON(h, sizeLimit, func(call *exchange, request Request) (Reply, error) {
 		return update(call.ctx, call.getRepoRequest(), request)
 	})
@@ -33,18 +35,18 @@ func serveUpdate[Request, Reply any](h *Handler, sizeLimit int64, update func(co
 
 func (h *Handler) lockFiles(call *exchange, request api.LockRequest) (api.LockList, error) {
 	request.BaseRevision = cmp.Or(request.BaseRevision, call.baseRevision)
-	return h.config.Repo.Lock(call.ctx, call.getRepoRequest(), request)
+	return h.config.Repo.Locks.Lock(call.ctx, call.getRepoRequest(), request)
 }
 
 func (h *Handler) checkFiles(call *exchange, request api.CheckRequest) (api.CheckReply, error) {
 	request.BaseRevision = cmp.Or(request.BaseRevision, call.baseRevision)
-	reply, isStale, err := h.config.Repo.CheckFiles(call.ctx, call.getRepoRequest(), request)
+	reply, isStale, err := h.config.Repo.Locks.CheckFiles(call.ctx, call.getRepoRequest(), request)
 	call.markStale(isStale)
 	return reply, err
 }
 
 func (h *Handler) planCarry(call *exchange, request api.CarryRequest) (api.CarryReply, error) {
-	reply, isStale, err := h.config.Repo.PlanCarry(call.ctx, call.getRepoRequest(), request)
+	reply, isStale, err := h.config.Repo.Queries.PlanCarry(call.ctx, call.getRepoRequest(), request)
 	call.markStale(isStale)
 	return reply, err
 }
@@ -62,7 +64,7 @@ func (h *Handler) listLocks(call *exchange) error {
 	var chunks []*lockChunk
 	var waiters []api.WaitQueue
 	var replacements []api.Replacement
-	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) error {
+	isStale, err := h.config.Repo.Locks.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing locks.LockListing) error {
 		files := slices.Collect(listing.Files)
 		chunks = appendChunks(nil, files)
 		if call.getParameter("waiters") == "true" {
@@ -99,31 +101,31 @@ func appendLockArray[T any](arrays []lockArray, name string, values []T) ([]lock
 }
 
 func (h *Handler) listGoneLocks(call *exchange) (api.ReleaseReply, bool, error) {
-	return h.config.Repo.ListGoneLocks(call.ctx, call.getRepoRequest(), call.getQuery()["id"])
+	return h.config.Repo.Locks.ListGoneLocks(call.ctx, call.getRepoRequest(), call.getQuery()["id"])
 }
 
 func (h *Handler) getChain(call *exchange) (api.Chain, bool, error) {
-	query := repo.ChainQuery{Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Path: call.getParameter("path")}
-	return h.config.Repo.GetChain(call.ctx, call.getRepoRequest(), query)
+	query := query.ChainQuery{Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Path: call.getParameter("path")}
+	return h.config.Repo.Queries.GetChain(call.ctx, call.getRepoRequest(), query)
 }
 
 func (h *Handler) getBranch(call *exchange) (api.Branch, bool, error) {
-	return h.config.Repo.GetBranch(call.ctx, call.getRepoRequest(), call.getParameter("name"))
+	return h.config.Repo.Scopes.GetBranch(call.ctx, call.getRepoRequest(), call.getParameter("name"))
 }
 
 func (h *Handler) findParentBranch(call *exchange) (api.Branch, bool, error) {
-	return h.config.Repo.FindParentBranch(call.ctx, call.getRepoRequest(), api.RegisterBranchRequest{
+	return h.config.Repo.Scopes.FindParentBranch(call.ctx, call.getRepoRequest(), api.RegisterBranchRequest{
 		Name: call.getParameter("name"), Parent: call.getParameter("parent"), BaseRevision: call.getParameter("base_revision"),
 		BranchesAtBase: call.getParameter("branches_at_base"),
 	})
 }
 
 func (h *Handler) listScopes(call *exchange) (api.ScopeList, bool, error) {
-	return h.config.Repo.ListScopes(call.ctx, call.getRepoRequest())
+	return h.config.Repo.Scopes.ListScopes(call.ctx, call.getRepoRequest())
 }
 
 func (h *Handler) listDiverged(call *exchange) (api.DivergedList, bool, error) {
-	return h.config.Repo.ListDiverged(call.ctx, call.getRepoRequest(), strings.ToLower(call.getParameter("author")))
+	return h.config.Repo.Provisional.ListDiverged(call.ctx, call.getRepoRequest(), strings.ToLower(call.getParameter("author")))
 }
 
 func (h *Handler) listAudit(call *exchange) (api.AuditLog, bool, error) {
@@ -132,5 +134,5 @@ func (h *Handler) listAudit(call *exchange) (api.AuditLog, bool, error) {
 	if err := cmp.Or(beforeErr, limitErr); err != nil {
 		return api.AuditLog{}, false, err
 	}
-	return h.config.Repo.ListAudit(call.ctx, call.getRepoRequest(), beforeSequence, int(min(cmp.Or(limit, defaultAuditLimit), maxAuditLimit)))
+	return h.config.Repo.Queries.ListAudit(call.ctx, call.getRepoRequest(), beforeSequence, int(min(cmp.Or(limit, defaultAuditLimit), maxAuditLimit)))
 }

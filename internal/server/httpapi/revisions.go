@@ -20,11 +20,11 @@ func (h *Handler) announceEpoch(call *exchange) {
 }
 
 func (h *Handler) listMissingRevisions(call *exchange, request api.RevisionList) (api.RevisionList, error) {
-	reply, isStale, err := h.config.Repo.ListMissingRevisions(call.ctx, call.getRepoRequest(), request)
+	reply, isStale, err := h.config.Repo.Advertiser.ListMissingRevisions(call.ctx, call.getRepoRequest(), request)
 	call.markStale(isStale)
 	return reply, err
 }
 
 func (h *Handler) listEpochs(call *exchange) (api.EpochList, bool, error) {
-	return h.config.Repo.ListEpochs(call.ctx, call.getRepoRequest())
+	return h.config.Repo.Queries.ListEpochs(call.ctx, call.getRepoRequest())
 }

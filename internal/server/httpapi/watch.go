@@ -54,10 +54,10 @@ func (h *Handler) listChanges(call *exchange) error {
 	}
 	changes, isStale, err := h.feed.GetChanges(call.ctx, query)
 	if err == nil && !isStale {
-		isStale = h.config.Repo.KeepShownLocks(call.ctx, call.getRepoRequest()) != nil
+		isStale = h.config.Repo.Withdrawals.KeepShownLocks(call.ctx, call.getRepoRequest()) != nil
 	}
 	if err == nil && isStale {
-		err = h.config.Repo.RefuseWithdrawableLocks(call.ctx, call.getRepoRequest(), newLockIDMatcher(changes))
+		err = h.config.Repo.Withdrawals.RefuseWithdrawableLocks(call.ctx, call.getRepoRequest(), newLockIDMatcher(changes))
 	}
 	call.markStale(isStale)
 	if err != nil {
@@ -136,7 +136,7 @@ type eventStream struct {
 
 // SendMessage implements feed.Sink.
 func (s *eventStream) SendMessage(message *feed.Message) (err error) {
-	if err := s.handler.config.Repo.KeepShownLocks(s.call.ctx, s.call.getRepoRequest()); err != nil {
+	if err := s.handler.config.Repo.Withdrawals.KeepShownLocks(s.call.ctx, s.call.getRepoRequest()); err != nil {
 		return err
 	}
 	if err := s.checkAccess(); err != nil {

@@ -11,8 +11,8 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/objectsync"
-	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -182,7 +182,7 @@ func (d *discarder) findLaterTips(roots []oid.ID) error {
 func (d *discarder) listForcedRefs() (refs []string) {
 	for entry := range d.txn.GetView().ScanAudit(d.Repository, 0) {
 		tip, err := oid.Parse(entry.OldTip)
-		if err == nil && entry.Action == repo.ActionForceUpdate && strings.HasPrefix(entry.Ref, state.BranchPrefix) && d.isLost(tip) {
+		if err == nil && entry.Action == evaluation.ActionForceUpdate && strings.HasPrefix(entry.Ref, state.BranchPrefix) && d.isLost(tip) {
 			refs = append(refs, entry.Ref)
 		}
 	}
@@ -220,7 +220,7 @@ func (d *discarder) listDeletedBranches() (branches []state.Ref, _ error) {
 	}
 	for entry := range view.ScanAudit(d.Repository, 0) {
 		tip, err := oid.Parse(entry.OldTip)
-		if err != nil || entry.Action != repo.ActionDeleteRef || !strings.HasPrefix(entry.Ref, state.BranchPrefix) || d.isLost(tip) {
+		if err != nil || entry.Action != evaluation.ActionDeleteRef || !strings.HasPrefix(entry.Ref, state.BranchPrefix) || d.isLost(tip) {
 			continue
 		}
 		if entry.Sequence < firstLostSequence {

@@ -9,7 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -28,7 +28,7 @@ func confirmAgainOnRefusal(act, confirm func(*visit) error) func(*visit) error {
 }
 
 // getConfirmedRequest gives a form that is posted twice its first outcome.
-func (v *visit) getConfirmedRequest() repo.Request {
+func (v *visit) getConfirmedRequest() evaluation.Request {
 	const maxRequestIDLength = 64
 	request, id := v.identity, v.getField("request")
 	request.RequestID = hex.EncodeToString([]byte(id[:min(len(id), maxRequestIDLength/2)]))
@@ -71,7 +71,7 @@ func (s *site) confirmRetract(v *visit) error {
 // previewRetract returns all edits that request voids, with those of sidecars and of the other halves of moves, and a digest of them.
 func (s *site) previewRetract(v *visit, request api.RetractRequest) (voided []api.VoidedEdits, digest string, err error) {
 	request.DryRun = true
-	preview, err := s.Repo.Retract(v.ctx, v.identity, request)
+	preview, err := s.Repo.Retracts.Retract(v.ctx, v.identity, request)
 	hash := sha256.New()
 	for _, edits := range preview.Voided {
 		fmt.Fprintf(hash, "%s %q\n", edits.Revision, edits.Paths)
@@ -91,7 +91,7 @@ func (s *site) retractLinks(v *visit) error {
 	if _, digest, err := s.previewRetract(v, request); err == nil && digest != cmp.Or(v.getField("digest"), digest) {
 		return api.Refusef(api.CodeConflict, "This retract would now void other edits than its page showed. Look at the chain again.")
 	}
-	if _, err := s.Repo.Retract(v.ctx, v.getConfirmedRequest(), request); err != nil {
+	if _, err := s.Repo.Retracts.Retract(v.ctx, v.getConfirmedRequest(), request); err != nil {
 		return err
 	}
 	v.setNotice("retracted")

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/server/browse"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/query"
 )
 
 // Geometry of the chain diagram, in pixels.
@@ -50,7 +50,7 @@ type edge struct{ Path, Class string }
 
 // chainPage shows a file's version on one branch, and its edits.
 type chainPage struct {
-	repo.ChainOverview
+	query.ChainOverview
 	// Branch is the requested one, or else the trunk. Current is zero if the server no longer has it.
 	Branch  string
 	Current browse.Version
@@ -60,9 +60,9 @@ type chainPage struct {
 	Pager   pager
 }
 
-func (s *site) getChainOverview(v *visit) (overview repo.ChainOverview, err error) {
-	query := repo.ChainQuery{Scope: v.getField("scope"), Branch: v.getField("branch"), Path: v.getField("path")}
-	overview, v.page.IsStale, err = s.Repo.GetChainOverview(v.ctx, v.identity, query, maxDrawnLinks)
+func (s *site) getChainOverview(v *visit) (overview query.ChainOverview, err error) {
+	query := query.ChainQuery{Scope: v.getField("scope"), Branch: v.getField("branch"), Path: v.getField("path")}
+	overview, v.page.IsStale, err = s.Repo.Queries.GetChainOverview(v.ctx, v.identity, query, maxDrawnLinks)
 	return overview, err
 }
 
@@ -100,7 +100,7 @@ func (s *site) showChain(v *visit) error {
 
 func (s *site) describeCurrentVersion(v *visit, content *chainPage) error {
 	if content.Branch = v.getField("branch"); content.Branch == "" {
-		scopes, _, err := s.Repo.ListScopes(v.ctx, v.identity)
+		scopes, _, err := s.Repo.Scopes.ListScopes(v.ctx, v.identity)
 		if err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func findHeadIndex(links []api.Link) int {
 }
 
 // drawChain lays out the newest of links, which begins with link 0. branches begins with the trunk.
-func drawChain(links []api.Link, branches []repo.BranchPosition) *diagram {
+func drawChain(links []api.Link, branches []query.BranchPosition) *diagram {
 	drawn := &diagram{Width: diagramWidth, Height: len(branches)*laneHeight + laneHeight/4, LaneStart: labelWidth}
 	laneY := map[string]int{}
 	for index, branch := range branches {
@@ -179,7 +179,7 @@ func (d *diagram) addEdge(from, to node, class string) {
 	d.Edges = append(d.Edges, edge{fmt.Sprintf("M%d %d H%d C%d %d %d %d %d %d", from.X, from.Y, bendX, middleX, from.Y, middleX, to.Y, to.X, to.Y), class})
 }
 
-func describeLane(branch repo.BranchPosition, links []api.Link, y int) lane {
+func describeLane(branch query.BranchPosition, links []api.Link, y int) lane {
 	described := lane{Y: y, Branch: branch.Branch, Label: branch.Branch, Class: "behind"}
 	if characters := []rune(strings.ToValidUTF8(branch.Branch, "?")); len(characters) > maxLabelLength {
 		described.Label = "…" + string(characters[len(characters)-maxLabelLength+1:])

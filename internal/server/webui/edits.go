@@ -57,7 +57,7 @@ func (s *site) offerRetracts(v *visit, rows []*editRow) error {
 			continue
 		}
 		group.Go(panics.Wrap(func() error {
-			_, err := s.Repo.Retract(ctx, v.identity, api.RetractRequest{Scope: row.Scope, Path: row.Path, Revision: row.Revision, DryRun: true})
+			_, err := s.Repo.Retracts.Retract(ctx, v.identity, api.RetractRequest{Scope: row.Scope, Path: row.Path, Revision: row.Revision, DryRun: true})
 			if ctx.Err() != nil {
 				return v.ctx.Err()
 			}

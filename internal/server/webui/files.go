@@ -45,7 +45,7 @@ func (s *site) showFiles(v *visit) error {
 }
 
 func (s *site) readFilesPage(v *visit, content *filesPage) error {
-	scopes, _, err := s.Repo.ListScopes(v.ctx, v.identity)
+	scopes, _, err := s.Repo.Scopes.ListScopes(v.ctx, v.identity)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func findTrunk(scopes api.ScopeList, scopeName string) string {
 
 // getBranch returns a pushed branch.
 func (s *site) getBranch(v *visit, name string) (api.Branch, error) {
-	branch, _, err := s.Repo.GetBranch(v.ctx, v.identity, name)
+	branch, _, err := s.Repo.Scopes.GetBranch(v.ctx, v.identity, name)
 	if api.GetCode(err) == api.CodeUnknownBranch || err == nil && branch.Tip == "" {
 		err = api.Refusef(api.CodeNotFound, "The server has no branch named %.200s.", name)
 	}
@@ -143,7 +143,7 @@ func (s *site) describeEntries(v *visit, content *filesPage, entries []browse.En
 	if len(check.Paths) == 0 {
 		return rows, nil
 	}
-	reply, isStale, err := s.Repo.CheckFiles(v.ctx, v.identity, check)
+	reply, isStale, err := s.Repo.Locks.CheckFiles(v.ctx, v.identity, check)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/locks"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -58,7 +58,7 @@ func (s *site) showLocks(v *visit) error {
 	}{Search: search, Filter: v.request.URL.RawQuery}
 
 	now := time.Now()
-	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing repo.LockListing) (err error) {
+	v.page.IsStale, err = s.Repo.Locks.ListLocks(v.ctx, v.identity, api.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing locks.LockListing) (err error) {
 		content.lockSummary, err = search.summarizeLocks(listing.Files, pageNumber*rowsPerPage, now)
 		return err
 	})

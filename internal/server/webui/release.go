@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/locks"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -30,7 +30,7 @@ func (s *site) confirmRelease(v *visit) error {
 		return err
 	}
 	var content releasePage
-	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, filter, func(listing repo.LockListing) error {
+	v.page.IsStale, err = s.Repo.Locks.ListLocks(v.ctx, v.identity, filter, func(listing locks.LockListing) error {
 		content = releasePage{}
 		for file := range listing.Files {
 			if isSelected(file) {
@@ -93,7 +93,7 @@ func (s *site) releaseLocks(v *visit) error {
 	if len(lockIDs) == 0 || len(lockIDs) > maxReleaseCount {
 		return api.Refusef(api.CodeInvalid, "The form names %d locks; expected 1 to %d.", len(lockIDs), maxReleaseCount)
 	}
-	reply, err := s.Repo.Release(v.ctx, v.getConfirmedRequest(), api.ReleaseRequest{LockIDs: lockIDs, Force: true, Reason: v.getTrimmedField("reason")})
+	reply, err := s.Repo.Locks.Release(v.ctx, v.getConfirmedRequest(), api.ReleaseRequest{LockIDs: lockIDs, Force: true, Reason: v.getTrimmedField("reason")})
 	if err != nil {
 		return err
 	}

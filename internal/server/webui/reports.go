@@ -9,7 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/server/browse"
-	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/query"
 )
 
 func (s *site) showRepositories(v *visit) error {
@@ -39,12 +39,12 @@ func (s *site) showUnlandedHeads(v *visit) error {
 	if err := cmp.Or(searchErr, pageErr); err != nil {
 		return err
 	}
-	heads, isStale, err := s.Repo.ListUnlandedHeads(v.ctx, v.identity)
+	heads, isStale, err := s.Repo.Queries.ListUnlandedHeads(v.ctx, v.identity)
 	if err != nil {
 		return err
 	}
 	v.page.IsStale = isStale
-	heads = slices.DeleteFunc(heads, func(head repo.UnlandedHead) bool {
+	heads = slices.DeleteFunc(heads, func(head query.UnlandedHead) bool {
 		return !matcher.matchFile(head.Key, head.Head.Author, head.Head.Branch, head.Scope, head.Head.Time)
 	})
 	heads, content.Pager = selectPage(v, pageNumber, heads, len(heads))
@@ -60,7 +60,7 @@ func (s *site) showUnlandedHeads(v *visit) error {
 }
 
 func (s *site) showContendedFiles(v *visit) error {
-	contention, isStale, err := s.Repo.GetContention(v.ctx, v.identity)
+	contention, isStale, err := s.Repo.Locks.GetContention(v.ctx, v.identity)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (s *site) showContendedFiles(v *visit) error {
 }
 
 func (s *site) showDivergedRefs(v *visit) error {
-	list, isStale, err := s.Repo.ListDiverged(v.ctx, v.identity, "")
+	list, isStale, err := s.Repo.Provisional.ListDiverged(v.ctx, v.identity, "")
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/browse"
+	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -39,7 +40,7 @@ const (
 // Config lists what the pages are built on.
 type Config struct {
 	Accounts  *accounts.Service
-	Repo      *repo.Service
+	Repo      *repo.Services
 	Browse    *browse.Service
 	GetStatus func() consensus.Status
 	// GetClusterStatus is GetStatus, with a peer's view of the members if this replica has failed.
@@ -108,7 +109,7 @@ type visit struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	// identity names the caller and, on a repository's page, the repository.
-	identity repo.Request
+	identity evaluation.Request
 	page     page
 }
 

@@ -1,0 +1,144 @@
+package migration
+
+import (
+	"errors"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/push"
+	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/storage/state"
+)
+
+// State formats up to 4 have no links of text sidecars, and a lock on each sidecar that was locked. Each step of
+// their migration can be repeated, so an interrupted one starts again.
+
+// migrationActor is the actor of the releases that the migration forces. It is no user's login.
+const migrationActor = "<upgrade>"
+
+var errScopeIsMigrated = errors.New("another leader has migrated the scope")
+
+// groupSidecars gives the sidecars in scope the links of their owners, and the owners the locks of their sidecars.
+func (m *linkMigration) groupSidecars(scope string) error {
+	var editedKeys []filekey.Key
+	var heldSidecars []*state.VersionedFile
+	err := m.Database.ReadCurrent(m.Background.Context, func(view *state.View) error {
+		for id := range view.ScanEditedFiles(m.request.Repository, 0) {
+			if id.Scope == scope {
+				editedKeys = append(editedKeys, id.Key)
+			}
+		}
+		for held := range view.ScanLocks(m.request.Repository, scope, "") {
+			if _, isSidecar := evaluation.GetOwnerID(held.FileID); isSidecar {
+				heldSidecars = append(heldSidecars, held)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(editedKeys, migrationBatchSize) {
+		if err := m.linkSidecars(scope, keys); err != nil {
+			return err
+		}
+	}
+	for batch := range slices.Chunk(heldSidecars, migrationBatchSize) {
+		if err := m.updateScope(scope, func(current *evaluation.Session) error { return transferSidecarLocks(current, batch) }); err != nil {
+			return err
+		}
+	}
+	return m.updateScope(scope, func(current *evaluation.Session) error {
+		record, _ := current.Keys.Scope(scope).Get(current.Txn)
+		record.GroupsSidecars = true
+		current.Keys.Scope(scope).Put(current.Txn, record)
+		return nil
+	})
+}
+
+// updateScope commits the writes of evaluate unless scope is migrated, after which requests change its records.
+func (m *linkMigration) updateScope(scope string, evaluate func(*evaluation.Session) error) error {
+	request := m.request
+	request.Caller.Name = migrationActor
+	return m.Evaluator.SupplyNeeds(m.Background.Context, &request, func() error {
+		_, err := m.Database.Update(m.Background.Context, func(txn *state.Txn) error {
+			current := m.Evaluator.NewWriteSession(m.Background.Context, request, txn)
+			if record, _ := current.Keys.Scope(scope).Get(txn); record.GroupsSidecars {
+				return errScopeIsMigrated
+			}
+			current.MayReadLinks = true
+			return evaluate(current)
+		})
+		return err
+	})
+}
+
+func (m *linkMigration) linkSidecars(scope string, ownerKeys []filekey.Key) error {
+	return m.updateScope(scope, func(current *evaluation.Session) error {
+		rules, _, err := current.OpenRules(nil)
+		if err != nil {
+			return err
+		}
+		plan, err := rules.PlanSidecarLinks(scope, ownerKeys)
+		if err == nil && len(plan.Files) > 0 {
+			push.WritePlan(current, plan)
+		}
+		return err
+	})
+}
+
+// transferSidecarLocks ends each of locks whose sidecar has an unmergeable owner. The lock continues as that of the
+// owner, with its id, unless the owner is locked already.
+func transferSidecarLocks(current *evaluation.Session, locks []*state.VersionedFile) error {
+	rules, _, err := current.OpenRules(nil)
+	if err != nil {
+		return err
+	}
+	for _, held := range locks {
+		sidecar, _ := held.Record().Get(current.Txn)
+		if sidecar.Lock == nil {
+			continue
+		}
+		scope, _ := current.Keys.Scope(held.Scope).Get(current.Reader)
+		branch, _ := current.Keys.Ref(refname.GetBranchRef(sidecar.Lock.Branch)).Get(current.Reader)
+		if branch.Tip.IsZero() {
+			branch.Tip = current.GetTrunkTip(current.Reader, scope)
+		}
+		owner, err := rules.CheckFile(chain.LockQuery{Scope: held.Scope, Path: filekey.GetGroupPath(sidecar.Path), Tip: branch.Tip})
+		if err != nil {
+			return err
+		}
+		usesOwnerLock, err := rules.HasUnmergeableOwner(chain.FileID{Scope: held.Scope, Key: held.Key}, branch.Tip)
+		if err != nil {
+			return err
+		}
+		if usesOwnerLock {
+			transferLock(current, held.FileID, sidecar, owner)
+		}
+	}
+	return nil
+}
+
+func transferLock(current *evaluation.Session, id state.FileID, sidecar state.File, ownerCheck chain.LockCheck) {
+	ownerID := current.GetFileID(ownerCheck.File)
+	owner, _ := ownerID.Record().Get(current.Txn)
+	current.EndLock(id, sidecar)
+	switch {
+	case owner.Lock == nil:
+		if !ownerCheck.HasRecord {
+			current.StartChain(&owner, ownerCheck)
+		}
+		owner.Path, owner.Lock, owner.ReleasedLockID = ownerCheck.Record.Path, sidecar.Lock, ""
+		current.WriteRecord(ownerID, owner)
+	case owner.Lock.Holder != sidecar.Lock.Holder:
+		reason := "an asset and its sidecars have one lock, and " + owner.Lock.Holder + " holds " + explain.FormatName(owner.Path)
+		current.Keys.ForcedRelease(sidecar.Lock.ID).Put(current.Txn, state.ForcedRelease{Actor: migrationActor, Reason: reason})
+		current.AppendAudit(api.AuditEntry{
+			Action: evaluation.ActionForceRelease, Scope: id.Scope, Path: sidecar.Path, Subject: sidecar.Lock.Holder, Detail: reason,
+		})
+	}
+}

@@ -1,0 +1,3 @@
+package provisional
+
+var ReplayEntry = (*Service).replayEntry

@@ -1,0 +1,41 @@
+package push_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/server/push"
+	"causal.example/causal/internal/server/repo/repotest"
+	"causal.example/causal/internal/storage/state"
+)
+
+func TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted(t *testing.T) {
+	t.Parallel()
+	replica, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"a.txt": "a"})
+	for _, name := range []string{
+		"refs/heads/refs/for/main", "refs/tags/refs/heads/main", "refs/refs/heads/main", "refs/replayed/c", "refs/Diverged",
+		"refs/heads/causal-rescue", "refs/heads/causal-rescue/bob", "refs/heads/causal-rescue/Bob/1", "refs/heads/Causal-Rescue/bob/1",
+	} {
+		_, err := replica.PushCommit(t.Context(), "alice", name, base)
+		require.Equal(t, api.CodeInvalid, api.GetCode(err), name)
+	}
+	_, err := replica.PushCommit(t.Context(), "alice", "refs/heads/art/refs/1", base)
+	require.NoError(t, err)
+
+	const existing = "refs/refs/for/main"
+	_, err = replica.Database.Update(t.Context(), func(txn *state.Txn) error {
+		state.RepositoryKeys(repotest.Repository).Ref(existing).Put(txn, state.Ref{Name: existing, Tip: base, Pusher: "alice"})
+		return nil
+	})
+	require.NoError(t, err)
+	_, err = replica.PushCommit(t.Context(), "alice", existing, replica.BuildCommit(base, repotest.ContentsByPath{"a.txt": "b"}))
+	const renamed = "refs/renamed/for/main"
+	require.ErrorContains(t, err, "git push origin "+base.String()+":"+renamed+" && git push origin :"+existing)
+	_, err = replica.PushCommit(t.Context(), "alice", renamed, base)
+	require.NoError(t, err)
+	_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("alice"), push.Input{Commands: []gitproto.Command{{Ref: existing, Old: base}}})
+	require.NoError(t, err)
+}

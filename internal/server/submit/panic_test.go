@@ -1,0 +1,30 @@
+package submit
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/branchpause"
+	"causal.example/causal/internal/server/periodic"
+	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/storage/state"
+)
+
+// panickingLog stands for a fault anywhere in the commit of a batch.
+type panickingLog struct{ state.Log }
+
+func (panickingLog) GetStatus() consensus.Status { panic("injected fault") }
+
+func TestPanicInTheSequencerEndsItsBatchAndLeavesTheBranchUsable(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	service := &Service{
+		Database: state.NewDatabase(nil, panickingLog{}), Logger: logger, Pauses: &branchpause.Pauses{},
+		Background: periodic.NewRunner(nil, logger),
+	}
+	for range 2 {
+		require.ErrorIs(t, service.sequenceSubmit(t.Context(), &submit{refName: refname.DefaultBranch}, turnShared), errNotInBatch)
+	}
+}

@@ -1,0 +1,80 @@
+package submit_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/periodic"
+	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/server/repo/repotest"
+	"causal.example/causal/internal/server/submit"
+)
+
+// newFollower returns a replica that shares the stores and the log of leader, and reaches it through the peer port.
+func newFollower(leader *repotest.Replica, forwardTimeout time.Duration) *repotest.Replica {
+	status := leader.GetStatus()
+	status.Name, status.Members[0].Address = "b", leader.Network.GetAddress().HostPort
+	getStatus, services, receiver := func() consensus.Status { return status }, *leader.Services, *leader.Receiver
+	runner := periodic.NewRunner(getStatus, receiver.Logger)
+	leader.T.Cleanup(runner.Stop)
+	services.Receiver, receiver.Submits = &receiver, &submit.Service{
+		Database: leader.Database, Evaluator: leader.Evaluator, Objects: leader.Objects, Pushes: leader.Pushes,
+		Provisional: leader.Provisional, Pauses: leader.Pauses, Background: runner, Network: leader.Network,
+		Budget: leader.Submits.Budget, GetStatus: getStatus, Logger: receiver.Logger, ForwardTimeout: forwardTimeout,
+	}
+	return &repotest.Replica{Services: &services, T: leader.T, Store: leader.Store, Client: leader.Client}
+}
+
+func TestSubmitThatAStoppingLeaderRefusesRunsAtItsOwnReplica(t *testing.T) {
+	t.Parallel()
+	replica := repotest.StartReplica(t)
+	base := replica.BuildCommit(oid.Zero, map[string]string{"code.txt": "first\n"})
+	_, err := replica.PushCommit(t.Context(), "alice", refname.DefaultBranch, base)
+	require.NoError(t, err)
+
+	replica.Close()
+	follower := newFollower(replica, submit.DefaultForwardTimeout)
+	tip := follower.BuildCommit(base, map[string]string{"code.txt": "second\n"})
+	_, err = follower.PushCommit(t.Context(), "alice", api.SubmitRefPrefix+"main", tip)
+	require.NoError(t, err)
+	require.Equal(t, tip, replica.GetTip(refname.DefaultBranch))
+}
+
+// The leader's copy hangs in its sequencer, where the end of its request does not stop it. It resumes after the
+// follower's copy has landed and a forced update has removed that.
+func TestSubmitThatHangsAtTheLeaderRunsAtItsOwnReplicaAndLandsOnce(t *testing.T) {
+	t.Parallel()
+	leader := repotest.StartReplica(t)
+	base := leader.BuildCommit(oid.Zero, map[string]string{"code.txt": "first\n"})
+	_, err := leader.PushCommit(t.Context(), "alice", refname.DefaultBranch, base)
+	require.NoError(t, err)
+	const topicRef, submitRef = "refs/heads/topic", api.SubmitRefPrefix + "topic"
+	_, err = leader.PushCommit(t.Context(), "alice", topicRef, base)
+	require.NoError(t, err)
+	follower := newFollower(leader, 2*time.Second)
+	tip := follower.BuildCommit(base, map[string]string{"code.txt": "second\n"})
+	hung := make(chan struct{})
+	hang, resume := context.WithCancel(t.Context())
+	defer resume()
+	leader.BeforePropose.Store(new(func() { close(hung); <-hang.Done() }))
+
+	_, err = follower.PushCommit(t.Context(), "alice", submitRef, tip)
+
+	require.NoError(t, err)
+	<-hung
+	require.Equal(t, tip, leader.GetTip(topicRef))
+	_, err = leader.PushCommit(t.Context(), "alice", topicRef, base)
+	require.NoError(t, err)
+	resume()
+	// This submit follows the hung one in the leader's sequencer, and has the new version of the fence.
+	next := follower.BuildCommit(base, map[string]string{"other.txt": "third\n"})
+	_, err = newFollower(leader, submit.DefaultForwardTimeout).PushCommit(t.Context(), "alice", submitRef, next)
+	require.NoError(t, err)
+	require.Equal(t, next, leader.GetTip(topicRef))
+}
