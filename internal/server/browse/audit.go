@@ -54,6 +54,9 @@ func (s *Service) SearchAudit(
 	ctx context.Context, request Request, filter AuditFilter, cursor AuditCursor, limit int,
 ) (page AuditPage, isStale bool, err error) {
 	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
+		if err := request.authorize(view); err != nil {
+			return err
+		}
 		return budget.Compute(ctx, func() error {
 			var isPastEnd bool
 			skipCount := min(cursor.SkipCount, maxAuditSkipCount)
@@ -61,7 +64,7 @@ func (s *Service) SearchAudit(
 			if isPastEnd {
 				page, _ = filter.selectEntries(slices.Values(view.ListOldestAudit(request.Repository, limit)), 0, limit, limit)
 			}
-			return nil
+			return ctx.Err()
 		})
 	})
 	return page, isStale, err

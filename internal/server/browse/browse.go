@@ -3,13 +3,14 @@
 //
 // Invariants:
 //
-//  1. The caller has checked that Request.User may read Request.Repository.
+//  1. Every method checks the read role after a read barrier, so a lagging replica serves no user who has lost it.
 //  2. No method holds a state view while it reads Git or LFS objects, and none adds a tree of a
 //     listing or a search to the cache that lock requests use.
 //  3. Work that grows with the repository has a limit on its time and memory, and runs in package budget.
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,7 +34,10 @@ type Objects interface {
 }
 
 // Request identifies who asks, and of which repository.
-type Request struct{ Repository, User string }
+type Request struct {
+	Repository string
+	Caller     state.Caller
+}
 
 // Service is safe for concurrent use.
 type Service struct {
@@ -56,6 +60,26 @@ func New(database *state.Database, objects Objects) *Service {
 
 // transferTimeout limits the wait for a slot of Service.previews or Service.largeBlobs.
 const transferTimeout = 30 * time.Second
+
+func (r Request) authorize(view *state.View) error {
+	_, err := r.Caller.Authorize(view, r.Repository, state.RoleRead)
+	return err
+}
+
+// authorize decides from the local state if there is no majority.
+func (s *Service) authorize(ctx context.Context, request Request) error {
+	_, err := s.database.ReadAvailable(ctx, request.authorize)
+	// A client that closes its half of the connection cancels the barrier, and can still read the reply.
+	return cmp.Or(err, ctx.Err())
+}
+
+// openAuthorizedCommit is authorize followed by openCommit.
+func (s *Service) openAuthorizedCommit(ctx context.Context, request Request, revision string) (*gitstore.Reader, oid.ID, error) {
+	if err := s.authorize(ctx, request); err != nil {
+		return nil, oid.Zero, err
+	}
+	return s.openCommit(ctx, request, revision)
+}
 
 // openCommit returns a reader that has revision, which must be a commit's full id.
 func (s *Service) openCommit(ctx context.Context, request Request, revision string) (*gitstore.Reader, oid.ID, error) {

@@ -38,7 +38,7 @@ type Listing struct {
 
 // ListDirectory returns the page with pageIndex, or the last page if the directory has fewer.
 func (s *Service) ListDirectory(ctx context.Context, request Request, revision, directory string, pageIndex, pageSize int) (listing Listing, err error) {
-	reader, commit, err := s.openCommit(ctx, request, revision)
+	reader, commit, err := s.openAuthorizedCommit(ctx, request, revision)
 	if err != nil {
 		return listing, err
 	}

@@ -52,10 +52,10 @@ func (s *Service) RenderPreview(ctx context.Context, request Request, id Version
 	if err := checkPreviewSource(id.Path, content.size); err != nil {
 		return nil, err
 	}
-	if err := s.previews.Acquire(ctx, request.User, transferTimeout); err != nil {
+	if err := s.previews.Acquire(ctx, request.Caller.Name, transferTimeout); err != nil {
 		return nil, err
 	}
-	defer s.previews.Release(request.User)
+	defer s.previews.Release(request.Caller.Name)
 	defer budget.ReleaseMemory(ctx)
 	encoded := make([]byte, content.size)
 	if err := s.readContent(ctx, request, reader, content, func(stream io.ReadSeeker) error {

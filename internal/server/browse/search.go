@@ -54,14 +54,14 @@ type SearchResult struct {
 
 // SearchFiles returns after query.Limit matches or searchDuration.
 func (s *Service) SearchFiles(ctx context.Context, request Request, query SearchQuery) (result SearchResult, err error) {
-	reader, commit, err := s.openCommit(ctx, request, query.Revision)
+	reader, commit, err := s.openAuthorizedCommit(ctx, request, query.Revision)
 	if err != nil {
 		return result, err
 	}
-	if err := s.searches.Acquire(ctx, request.User, searchSlotTimeout); err != nil {
+	if err := s.searches.Acquire(ctx, request.Caller.Name, searchSlotTimeout); err != nil {
 		return result, err
 	}
-	defer s.searches.Release(request.User)
+	defer s.searches.Release(request.Caller.Name)
 	err = budget.Compute(ctx, func() error {
 		result, err = searchCommit(ctx, reader, commit, query, time.Now().Add(searchDuration))
 		return err

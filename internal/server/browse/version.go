@@ -44,6 +44,9 @@ type Version struct {
 
 // DescribeVersions returns one Version for each of ids.
 func (s *Service) DescribeVersions(ctx context.Context, request Request, ids []VersionID) ([]Version, error) {
+	if err := s.authorize(ctx, request); err != nil {
+		return nil, err
+	}
 	pullCtx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	versions := make([]Version, len(ids))
@@ -75,7 +78,7 @@ func (v *Version) readFrom(reader *gitstore.Reader, commit oid.ID) error {
 	subject, body, _ := strings.Cut(strings.ToValidUTF8(strings.Clone(message), "\uFFFD"), "\n")
 	v.IsAvailable, v.Subject, v.Body = true, subject, strings.TrimSpace(body)
 	content, err := findContent(reader, commit, v.Path)
-	if api.GetCode(err) == api.CodeNotFound {
+	if api.GetCode(err) != "" { // The commit has no such file, or no file can have that name.
 		return nil
 	}
 	v.Exists, v.Size, v.HasPreview = true, content.size, checkPreviewSource(v.Path, content.size) == nil
@@ -122,7 +125,7 @@ func (s *Service) ReadContent(ctx context.Context, request Request, id VersionID
 }
 
 func (s *Service) locateContent(ctx context.Context, request Request, id VersionID) (*gitstore.Reader, fileContent, error) {
-	reader, commit, err := s.openCommit(ctx, request, id.Revision)
+	reader, commit, err := s.openAuthorizedCommit(ctx, request, id.Revision)
 	if err != nil {
 		return nil, fileContent{}, err
 	}
@@ -145,10 +148,10 @@ func (s *Service) readContent(ctx context.Context, request Request, reader *gits
 	}
 	// A slot bounds the memory instead of budget.Reserve, with which a slow client would delay pushes.
 	if content.size > maxSmallBlobSize {
-		if err := s.largeBlobs.Acquire(ctx, request.User, transferTimeout); err != nil {
+		if err := s.largeBlobs.Acquire(ctx, request.Caller.Name, transferTimeout); err != nil {
 			return err
 		}
-		defer s.largeBlobs.Release(request.User)
+		defer s.largeBlobs.Release(request.Caller.Name)
 	}
 	var data []byte
 	if err := budget.Compute(ctx, func() (err error) {

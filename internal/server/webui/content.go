@@ -26,7 +26,7 @@ const (
 )
 
 func (v *visit) getBrowseRequest() browse.Request {
-	return browse.Request{Repository: v.identity.Repository, User: v.identity.Caller.Name}
+	return browse.Request{Repository: v.identity.Repository, Caller: v.identity.Caller}
 }
 
 func (v *visit) getVersionID() browse.VersionID {
