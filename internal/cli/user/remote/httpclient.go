@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -19,8 +20,8 @@ import (
 
 // newHTTPClient applies Git's proxy, certificate and header settings for the remote.
 func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
-	var settings gitcli.Config
-	if slices.ContainsFunc(r.config, isTransportSetting) {
+	settings := r.config
+	if slices.ContainsFunc(r.config, isURLTransportSetting) {
 		output, err := r.git.Read(ctx, "config", "-z", "--get-urlmatch", "http", r.GetGitURL(r.ReplicaURLs[0]))
 		if err != nil && !gitcli.HasExitCode(err, 1) {
 			return nil, err
@@ -43,20 +44,21 @@ func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	return &http.Client{Transport: epochRecorder{RoundTripper: r.addUserHeaders(ctx, transport), remote: r}}, err
 }
 
-// isTransportSetting excludes headers, which every clone has after setup, to save a process.
-func isTransportSetting(setting gitcli.Setting) bool {
-	return strings.HasPrefix(setting.Key, "http.") && !strings.HasSuffix(setting.Key, headerSuffix)
+// isURLTransportSetting reports a setting that newHTTPClient reads, in a section for a URL. Git decides whether that matches.
+func isURLTransportSetting(setting gitcli.Setting) bool {
+	rest, isHTTPSetting := strings.CutPrefix(setting.Key, "http.")
+	return isHTTPSetting && slices.Contains([]string{".proxy", ".sslverify", ".sslcainfo", ".sslcert", ".sslkey"}, path.Ext(rest))
 }
 
 func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {
-	verifies, verifyError := r.readTypedSetting(ctx, settings, "http.sslverify", "bool")
-	bundlePath, pathError := r.readTypedSetting(ctx, settings, "http.sslcainfo", "path")
-	certificatePath, certificateError := r.readTypedSetting(ctx, settings, "http.sslcert", "path")
-	keyPath, keyError := r.readTypedSetting(ctx, settings, "http.sslkey", "path")
-	if err := cmp.Or(verifyError, pathError, certificateError, keyError); err != nil {
+	bundlePath, pathError := r.readPathSetting(ctx, settings, "http.sslcainfo")
+	certificatePath, certificateError := r.readPathSetting(ctx, settings, "http.sslcert")
+	keyPath, keyError := r.readPathSetting(ctx, settings, "http.sslkey")
+	if err := cmp.Or(pathError, certificateError, keyError); err != nil {
 		return nil, err
 	}
-	config := &tls.Config{InsecureSkipVerify: os.Getenv("GIT_SSL_NO_VERIFY") != "" || verifies == "false"}
+	skipsVerification := settings.Get("http.sslverify") != "" && !settings.IsTrue("http.sslverify")
+	config := &tls.Config{InsecureSkipVerify: os.Getenv("GIT_SSL_NO_VERIFY") != "" || skipsVerification}
 	if certificatePath = cmp.Or(os.Getenv("GIT_SSL_CERT"), certificatePath); certificatePath != "" {
 		// The files are read on a server's request, because a global setting may name a format that only Git supports.
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -81,11 +83,10 @@ func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls
 	return config, nil
 }
 
-// readTypedSetting has Git convert key, if settings has it, to the canonical form
-// of valueType: a boolean such as "no" to "false", or "~/" in a path to the home directory.
-func (r *Remote) readTypedSetting(ctx context.Context, settings gitcli.Config, key, valueType string) (string, error) {
-	if settings.Get(key) == "" {
-		return "", nil
+// readPathSetting returns the path that settings has for key. Git expands one that starts with "~" or "%(prefix)".
+func (r *Remote) readPathSetting(ctx context.Context, settings gitcli.Config, key string) (string, error) {
+	if value := settings.Get(key); !strings.HasPrefix(value, "~") && !strings.HasPrefix(value, "%(") && !strings.HasPrefix(value, ":(") {
+		return value, nil
 	}
-	return r.git.Read(ctx, "config", "--type="+valueType, "--get-urlmatch", key, r.GetGitURL(r.ReplicaURLs[0]))
+	return r.git.Read(ctx, "config", "--type=path", "--get-urlmatch", key, r.GetGitURL(r.ReplicaURLs[0]))
 }

@@ -58,12 +58,17 @@ func (r *Remote) EraseCredentials(ctx context.Context, credentials Credentials) 
 	return nil
 }
 
-// readStoredCredentials asks the user's helpers. It repairs a password that was stored
+// readStoredCredentials asks the user's helpers, and then reads GetCredentialFile. It repairs a password that was stored
 // with a base revision, which the user's other clones would send as their own.
 func (r *Remote) readStoredCredentials(ctx context.Context, user string) Credentials {
 	git, userHelpers := withoutPrompts(r.withUserPathSettings()), r.listUserHelpers()
 	for _, gitURL := range r.listCredentialURLs() {
-		storedUser, password := fillCredentials(ctx, git, append(userHelpers, getFileHelpers()...), gitURL, user)
+		var storedUser, password string
+		if files, isComplete := r.listCredentialFiles(); isComplete {
+			storedUser, password = readCredentialFiles(files, gitURL, user)
+		} else {
+			storedUser, password = fillCredentials(ctx, git, append(userHelpers, getFileHelpers()...), gitURL, user)
+		}
 		found := newCredentials(storedUser, password)
 		if found.Token != password {
 			_, _ = callHelpers(ctx, git, userHelpers, "approve", gitURL, found) // The token works without the repair.

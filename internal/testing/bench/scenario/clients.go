@@ -68,6 +68,9 @@ func measureClients(ctx context.Context, s *session) (err error) {
 	if _, err := s.runLoad(ctx, "mixed", workload); err != nil {
 		return err
 	}
+	if err := c.countProcesses(ctx); err != nil {
+		return err
+	}
 	if err := c.timeLargeAsset(ctx); err != nil {
 		return err
 	}

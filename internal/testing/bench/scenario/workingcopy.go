@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/processtrace"
 )
 
 const userConfigFormat = `[user]
@@ -36,6 +37,8 @@ type workingCopy struct {
 	gitURL      string
 	directory   string
 	environment []string
+	// tracePath, if set, receives the processtrace of each command.
+	tracePath string
 }
 
 // newWorkingCopy creates a user and a home. The caller clones into directory.
@@ -75,7 +78,11 @@ func (w *workingCopy) cloneDirectories(ctx context.Context, branch string, direc
 // pipeGit runs git with the given standard input and output. The error has its standard error.
 func (w *workingCopy) pipeGit(ctx context.Context, input io.Reader, output io.Writer, arguments ...string) error {
 	var diagnostics bytes.Buffer
-	command := exec.CommandContext(ctx, "git", arguments...)
+	commandLine := append([]string{"git"}, arguments...)
+	if w.tracePath != "" {
+		commandLine = processtrace.WrapCommand(w.tracePath, commandLine...)
+	}
+	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = w.directory, w.environment, input, output, &diagnostics
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("git %s: %w: %s", strings.Join(arguments, " "), err, &diagnostics)
