@@ -68,6 +68,8 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// Message is the complete text for a person: the cause, the facts and the
 	// next command. It may have several lines.
 	Message string `json:"message"`
+	// Remedies are commands that Message names, in its order.
+	Remedies []Remedy `json:"remedies,omitempty"`
 
 	Path   string `json:"path,omitempty"`
 	Branch string `json:"branch,omitempty"`
@@ -88,7 +90,7 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// IsFinal reports that no other attempt with the request's id can take effect. See RepeatHeader.
 	IsFinal bool `json:"is_final,omitempty"`
 	// Files has one refusal per refused file when a request names several. The
-	// other fields, except Message, then repeat the first of them.
+	// other fields, except Message and Remedies, then repeat the first of them.
 	Files []*Refusal `json:"files,omitempty"`
 	// IsFromStatus reports that a client derived the refusal from the HTTP status of a reply which is not a replica's.
 	IsFromStatus bool `json:"-"`

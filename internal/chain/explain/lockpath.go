@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
 // RefuseSubmoduleLock refuses a lock on submodule, or on a path inside it.
@@ -16,7 +17,7 @@ func RefuseSubmoduleLock(filePath, submodule, directory string) *api.Refusal {
 	return newFileRefusal(api.CodeInvalid, filePath, "", nil,
 		fmt.Sprintf("%s belongs to the submodule %s, so a lock in this repository would protect nothing.",
 			FormatName(filePath), FormatName(submodule)),
-		"Lock it in the submodule's repository:  git -C "+quotePath(directory)+" causal lock "+quotePath(innerPath))
+		advice.NewRemedy("Lock it in the submodule's repository", advice.Run("git -C", directory).With("causal lock", innerPath)))
 }
 
 // RefuseInvalidNameLock refuses a lock on a path that no push can create, because name has problem.
@@ -41,7 +42,7 @@ func RefuseDirectoryLock(directory, branch string) *api.Refusal {
 	return newFileRefusal(api.CodeInvalid, directory, branch, nil,
 		fmt.Sprintf("%s is a directory on branch %s, and a lock is for one file.",
 			FormatName(directory), FormatName(branch)),
-		"Update your working copy, and lock its files:  git pull && git causal lock "+quotePath(directory))
+		advice.NewRemedy("Update your working copy, and lock its files", advice.Run("git pull"), advice.Run("git causal lock", directory)))
 }
 
 // AddUpstreamAdvice extends the refusal of a stock Git LFS request whose branch is
@@ -51,7 +52,6 @@ func AddUpstreamAdvice(refusal *api.Refusal) {
 	if refusal.Code != api.CodeBehind || refusal.MissingLink == nil || refusal.MissingLink.Branch == refusal.Branch {
 		return
 	}
-	refusal.Message += fmt.Sprintf(
-		"\nIf you are not on %s, Git LFS has named your branch's upstream. Correct that:  %s",
-		FormatName(refusal.Branch), "git branch --unset-upstream")
+	advice.Append(refusal, advice.NewRemedy("If you are not on "+FormatName(refusal.Branch)+", Git LFS has named your branch's upstream. Correct that",
+		advice.Run("git branch --unset-upstream")))
 }

@@ -55,7 +55,7 @@ func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
 		for index, branch := range []string{violation.OtherBranch, violation.Branch} {
 			lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -u origin %s", violation.ScopeChoices[index], shellescape.Quote(branch)))
 		}
-		return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines...)
+		return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines)
 	}
 	for _, scope := range violation.ScopeChoices[:min(len(violation.ScopeChoices), maxNamedItems)] {
 		// The branch is first created without the user's commits, whose edits cannot be locked before it has a scope.
@@ -64,7 +64,7 @@ func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
 			shellescape.Quote(violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
 			shellescape.Quote(violation.Branch)))
 	}
-	return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines...)
+	return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines)
 }
 
 // RefuseTagChange refuses a writer's push that moves or deletes a tag.

@@ -1,6 +1,8 @@
 package explain
 
-// FormatRestoreCommand returns the command that puts back the versions that revision has of paths.
-func FormatRestoreCommand(revision string, paths ...string) string {
-	return "git causal restore " + QuotePaths(revision) + " " + QuotePaths(paths...)
+import "causal.example/causal/internal/advice"
+
+// BuildRestoreCommand returns the command that puts back the versions that revision has of paths.
+func BuildRestoreCommand(revision string, paths ...string) advice.Script {
+	return advice.Run("git causal restore", revision).With("", paths...)
 }

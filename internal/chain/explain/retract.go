@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 )
 
@@ -18,29 +19,25 @@ type RetractCommand struct {
 	Paths                         []string
 }
 
-// FormatRetractCommand returns a command that runs as printed, for the edits' author and for an admin.
-func FormatRetractCommand(command RetractCommand) string {
-	words := []string{"git causal retract"}
+// BuildRetractCommand returns a command that runs as printed, for the edits' author and for an admin.
+func BuildRetractCommand(command RetractCommand) advice.Script {
+	script := advice.Run("git causal retract")
 	options := [][2]string{{"--branch", command.Branch}, {"--user", command.User}, {"--scope", command.Scope}, {"--revision", command.Revision}}
 	for _, option := range options {
 		if name, value := option[0], option[1]; value != "" {
-			words = append(words, name, shellescape.Quote(FormatName(value)))
+			script = script.WithArguments(name, value)
 		}
 	}
-	words = append(words, "--reason abandoned")
-	if len(command.Paths) > 0 {
-		words = append(words, QuotePaths(command.Paths...))
-	}
-	return strings.Join(words, " ")
+	return script.With("--reason abandoned", command.Paths...)
 }
 
-// AdviseRetract returns the line that voids link, an edit that is in the way, or nothing if it has landed.
-func AdviseRetract(link *api.Link) []string {
+// AdviseRetract returns the remedy that voids link, an edit that is in the way, or nothing if it has landed.
+func AdviseRetract(link *api.Link) advice.Message {
 	if !link.IsUnlanded {
 		return nil
 	}
-	command := FormatRetractCommand(RetractCommand{Branch: link.Branch, Paths: []string{link.Path}})
-	return []string{"Or, if that edit must give way, its author or an admin voids it:  " + command}
+	command := BuildRetractCommand(RetractCommand{Branch: link.Branch, Paths: []string{link.Path}})
+	return advice.Message{advice.NewRemedy("Or, if that edit must give way, its author or an admin voids it", command)}
 }
 
 // RefuseBlankReason refuses a retract whose reason has only white space.
@@ -60,7 +57,7 @@ func AskToRetract(author string, admins []string, command RetractCommand) string
 	if author != "" {
 		whom = author + " or " + whom
 	}
-	return fmt.Sprintf("Ask %s to run:  %s", whom, FormatRetractCommand(command))
+	return fmt.Sprintf("Ask %s to run:  %s", whom, BuildRetractCommand(command))
 }
 
 // KeptCause is why a retract left the selected edits of some files live.
@@ -133,7 +130,7 @@ func DescribeStrandedEdits(branch chain.BranchPlan, edits chain.StrandedEdits, i
 			FormatName(branch.Branch), FormatFileCount(len(edits.Paths))),
 		"  " + FormatList(edits.Paths),
 		fmt.Sprintf("If they are abandoned, their author or an admin voids %s:  %s",
-			selection, FormatRetractCommand(command)),
+			selection, BuildRetractCommand(command)),
 		fmt.Sprintf("If they are not, put them on a branch:  git fetch origin %s && git push -o %s origin %s",
 			branch.OldTip, shellescape.Quote("scope="+branch.Scope), refspec),
 	}, "\n")

@@ -9,15 +9,13 @@ package explain
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/dustin/go-humanize"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
 const (
@@ -31,12 +29,7 @@ const (
 )
 
 // FormatName returns a path or branch name as one line of printable text.
-func FormatName(name string) string {
-	if strings.ContainsFunc(name, unicode.IsControl) || !utf8.ValidString(name) {
-		return strconv.Quote(name)
-	}
-	return name
-}
+func FormatName(name string) string { return advice.FormatName(name) }
 
 // QuotePaths returns paths as the arguments of a printed command.
 func QuotePaths(paths ...string) string {
@@ -78,8 +71,10 @@ func describeLock(lock *api.Lock) string {
 		FormatName(lock.Path), lock.Owner.Name, lock.Branch, humanize.Time(lock.LockedAt))
 }
 
-func newFileRefusal(code api.Code, path, branch string, missing *api.Link, lines ...string) *api.Refusal {
-	refusal := &api.Refusal{Code: code, Path: path, Branch: branch, MissingLink: missing, Message: strings.Join(lines, "\n")}
+// newFileRefusal takes the parts of an advice.Message.
+func newFileRefusal(code api.Code, path, branch string, missing *api.Link, parts ...any) *api.Refusal {
+	refusal := &api.Refusal{Code: code, Path: path, Branch: branch, MissingLink: missing}
+	advice.SetMessage(refusal, parts...)
 	if missing != nil {
 		refusal.MissingRevision = missing.Revision
 	}
@@ -97,8 +92,9 @@ func CombineFiles(files []*api.Refusal, consequence string) *api.Refusal {
 	firstLine, _, _ := strings.Cut(files[0].Message, "\n")
 	paragraphs := []string{fmt.Sprintf("%d files were refused. %s %s", len(files), consequence, firstLine)}
 	examples, otherPaths := selectExamples(files)
+	combined.Remedies = nil
 	for _, file := range examples {
-		paragraphs = append(paragraphs, file.Message)
+		paragraphs, combined.Remedies = append(paragraphs, file.Message), append(combined.Remedies, file.Remedies...)
 	}
 	if len(otherPaths) > 0 {
 		paragraphs = append(paragraphs, "Also refused: "+FormatList(otherPaths)+".")

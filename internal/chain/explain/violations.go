@@ -15,23 +15,22 @@ import (
 // of violation.Link, and lock is the file's current lock; either may be nil.
 func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) *api.Refusal {
 	name, word := FormatName(violation.Path), quotePath(violation.Path)
-	refuse := func(code api.Code, missing *api.Link, lines ...string) *api.Refusal {
-		return newFileRefusal(code, violation.Path, violation.Branch, missing, lines...)
+	refuse := func(code api.Code, missing *api.Link, lines ...any) *api.Refusal {
+		return newFileRefusal(code, violation.Path, violation.Branch, missing, lines)
 	}
 	switch violation.Cause {
 	case chain.CauseHeld:
 		return refuseHeldEdit(violation, link, lock)
 	case chain.CauseBehind:
 		if violation.MissingPath != "" || violation.OtherPath != "" || link.Content == "" && link.Author != "" {
-			return refuse(api.CodeBehind, link, describeChangeOfMovedFile(violation, link)...)
+			return refuse(api.CodeBehind, link, describeChangeOfMovedFile(violation, link))
 		}
-		return refuse(api.CodeBehind, link, append([]string{
+		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
 			DescribeLink(link),
-			"Save your version and make the branch pushable:  git causal rescue " + word,
-		}, AdviseRetract(link)...)...)
+			"Save your version and make the branch pushable:  git causal rescue "+word, AdviseRetract(link))
 	case chain.CauseCopiesVersion:
-		return refuse(api.CodeBehind, link, describeCopiedVersion(violation, link)...)
+		return refuse(api.CodeBehind, link, describeCopiedVersion(violation, link))
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
@@ -204,14 +203,14 @@ func refuseHeldEdit(violation chain.Violation, missing *api.Link, lock *api.Lock
 	if !violation.Commit.IsZero() {
 		lines = append(lines, "Save your version and make the branch pushable:  git causal rescue "+word)
 	}
-	refusal := newFileRefusal(api.CodeHeld, violation.Path, violation.Branch, missing, lines...)
+	refusal := newFileRefusal(api.CodeHeld, violation.Path, violation.Branch, missing, lines)
 	refusal.Lock = lock
 	return refusal
 }
 
 func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 	refuse := func(code api.Code, lines ...string) *api.Refusal {
-		return newFileRefusal(code, "", violation.Branch, nil, lines...)
+		return newFileRefusal(code, "", violation.Branch, nil, lines)
 	}
 	switch violation.Cause {
 	case chain.CauseForcedTrunk:

@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
 // DescribeWorkingCopy returns where a working copy is, as one line of printable text.
@@ -17,21 +18,20 @@ func DescribeWorkingCopy(workingCopy api.WorkingCopy) string {
 // RefuseLockHeldElsewhere refuses a working copy other than the one to which the
 // user's own lock belongs. missing is the head if this one lacks it, and otherwise nil.
 func RefuseLockHeldElsewhere(lock *api.Lock, branch string, missing *api.Link) *api.Refusal {
-	lines, options := describeLockHeldElsewhere(lock), "--move "
+	lines := advice.Message{describeLockHeldElsewhere(lock)}
 	if missing != nil {
 		lines = append(lines, "It also has a newer edit that you do not have here.", DescribeLink(missing))
-		options += "--sync "
 	}
-	lines = append(lines, "Or move the lock here:  git causal lock "+options+quotePath(lock.Path))
-	refusal := newFileRefusal(api.CodeHeld, lock.Path, branch, missing, lines...)
+	lines = append(lines, advice.NewRemedy("Or move the lock here", advice.Run("git causal lock --move").WithFlag("--sync", missing != nil).With("", lock.Path)))
+	refusal := newFileRefusal(api.CodeHeld, lock.Path, branch, missing, lines)
 	refusal.Lock = lock
 	return refusal
 }
 
 // RefuseReleaseElsewhere refuses a working copy that would release another one's lock.
 func RefuseReleaseElsewhere(lock *api.Lock) *api.Refusal {
-	remedy := "Or release it from here:  git causal unlock --force " + quotePath(lock.Path)
-	refusal := newFileRefusal(api.CodeHeld, lock.Path, "", nil, append(describeLockHeldElsewhere(lock), remedy)...)
+	remedy := advice.NewRemedy("Or release it from here", advice.Run("git causal unlock --force", lock.Path))
+	refusal := newFileRefusal(api.CodeHeld, lock.Path, "", nil, append(advice.Message{describeLockHeldElsewhere(lock)}, remedy))
 	refusal.Lock = lock
 	return refusal
 }
@@ -40,8 +40,7 @@ func RefuseReleaseElsewhere(lock *api.Lock) *api.Refusal {
 // and "git causal unlock" only in that of the current branch.
 func RefuseReleaseByID(lock *api.Lock) *api.Refusal {
 	refusal := RefuseReleaseElsewhere(lock)
-	refusal.Message += "\nOr, from a branch outside scope " + FormatName(lock.Scope) +
-		":  git lfs unlock --force --id " + lock.ID
+	advice.Append(refusal, advice.NewRemedy("Or, from a branch outside scope "+FormatName(lock.Scope), advice.Run("git lfs unlock --force --id", lock.ID)))
 	return refusal
 }
 

@@ -183,7 +183,7 @@ func offboardUser(command *cobra.Command, server *client.Client, arguments []str
 		command.PrintErrf("Their unlanded edits of %s block other branches in scope %s of repository %s:\n  %s\n"+
 			"Land their branches (%s), or void the edits in a clone:  %s\n",
 			explain.FormatFileCount(len(edits.Paths)), edits.Scope, edits.Repository, explain.FormatList(edits.Paths),
-			explain.FormatList(edits.Branches), explain.FormatRetractCommand(retract))
+			explain.FormatList(edits.Branches), explain.BuildRetractCommand(retract))
 	}
 	return nil
 }

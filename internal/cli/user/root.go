@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/buildinfo"
 	"causal.example/causal/internal/cli/user/command/abort"
 	"causal.example/causal/internal/cli/user/command/clone"
@@ -53,22 +54,16 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if err == nil {
 		return app.ResultExitCode
 	}
-	result, isRefusal := errors.AsType[*api.Refusal](err)
+	result := advice.ToRefusal(err)
 	switch {
 	case ctx.Err() != nil:
-		result = api.Refusef(invocation.CodeInterrupted, "Interrupted. No work was lost, and it is safe to run the command again.")
+		result = advice.Refuse(invocation.CodeInterrupted, "Interrupted. No work was lost, and it is safe to run the command again.")
 	case !app.HasStarted:
-		result = api.Refusef(refusal.CodeUsage, "%v\nSee:  %s -h", err, command.CommandPath())
-	case !isRefusal:
-		result = &api.Refusal{Code: api.CodeInternal}
-		fallthrough
-	default:
-		result.Message = err.Error()
-	}
-	if result.Code == api.CodeUnauthenticated && command.Name() == "clone" {
-		result.Message += "\nRun the command again with the user name and token from your admin."
-	} else if result.Code == api.CodeUnauthenticated {
-		result.Message += "\nSign in:  git causal setup"
+		result = advice.Refuse(refusal.CodeUsage, err.Error(), advice.NewRemedy("See", advice.Run(command.CommandPath()).With("-h")))
+	case result.Code == api.CodeUnauthenticated && command.Name() == "clone":
+		advice.Append(result, "Run the command again with the user name and token from your admin.")
+	case result.Code == api.CodeUnauthenticated:
+		advice.Append(result, advice.NewRemedy("Sign in", advice.Run("git causal setup")))
 	}
 	app.PrintRefusal(result)
 	return invocation.GetExitCode(result.Code)

@@ -58,3 +58,6 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	*id, err = Parse(string(text))
 	return err
 }
+
+// Abbreviate returns the first 12 digits of id, for a message.
+func (id ID) Abbreviate() string { return id.String()[:12] }

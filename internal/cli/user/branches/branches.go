@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -33,34 +34,34 @@ func NewTracker(repo *gitrepo.Repository, server *connection.Connection, reporte
 
 // RequireBranch refuses a detached HEAD, and an unfinished clone or Git operation.
 // retryCommand is the command that the user is running.
-func RequireBranch(ctx context.Context, repo *gitrepo.Repository, retryCommand string) error {
+func RequireBranch(ctx context.Context, repo *gitrepo.Repository, retryCommand advice.Script) error {
 	if operation := repo.GetOperationInProgress(); operation != "" {
-		abortCommand, err := FormatAbortCommand(ctx, repo)
+		abortCommand, err := BuildAbortCommand(ctx, repo)
 		if err != nil {
 			return err
 		}
-		finishCommand, err := formatFinishCommand(ctx, repo, operation)
+		finishCommand, err := buildFinishCommand(ctx, repo, operation)
 		if err != nil {
 			return err
 		}
-		if finishCommand != "" {
-			return refusal.Refuse(refusal.CodeUsage, DescribeUnfinished(operation)+" Its conflicts are resolved.",
-				"Finish it, and try again:  "+finishCommand+" && "+retryCommand,
-				"Or cancel it, which discards what you have resolved:  "+abortCommand+" && "+retryCommand)
+		if finishCommand != nil {
+			return advice.Refuse(refusal.CodeUsage, DescribeUnfinished(operation)+" Its conflicts are resolved.",
+				advice.NewRemedy("Finish it, and try again", finishCommand, retryCommand),
+				advice.NewRemedy("Or cancel it, which discards what you have resolved", abortCommand, retryCommand))
 		}
 		unmerged, err := snapshot.ListUnmerged(ctx, repo)
 		if err != nil {
 			return err
 		}
-		return refusal.Refuse(refusal.CodeUsage, DescribeUnfinished(operation),
-			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
-			"Or, if only text files conflict, resolve them and finish it:  "+FormatContinueCommand(operation, slices.Sorted(maps.Keys(unmerged))))
+		return advice.Refuse(refusal.CodeUsage, DescribeUnfinished(operation),
+			advice.NewRemedy("Cancel it, which discards what you have resolved, and try again", abortCommand, retryCommand),
+			advice.NewRemedy("Or, if only text files conflict, resolve them and finish it", BuildContinueCommand(operation, slices.Sorted(maps.Keys(unmerged)))))
 	}
 	if checkout.IsCheckoutUnfinished(ctx, repo) {
-		return refusal.Refuse(refusal.CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
+		return advice.Refuse(refusal.CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
 	}
 	if repo.Branch == "" {
-		return refusal.Refuse(refusal.CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")
+		return advice.Refuse(refusal.CodeUsage, "This working copy is not on a branch.", advice.NewRemedy("Start one here", advice.Run("git switch -c NAME")))
 	}
 	return nil
 }

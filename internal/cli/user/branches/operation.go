@@ -2,58 +2,57 @@ package branches
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
 
-// FormatAbortCommand returns the command that cancels the unfinished Git operation and loses no edit.
-func FormatAbortCommand(ctx context.Context, repo *gitrepo.Repository) (string, error) {
-	command := "git causal abort"
+// BuildAbortCommand returns the command that cancels the unfinished Git operation and loses no edit.
+func BuildAbortCommand(ctx context.Context, repo *gitrepo.Repository) (advice.Script, error) {
+	command := advice.Run("git causal abort")
 	paths, err := ListEditsInConflicts(ctx, repo)
 	if len(paths) > 0 {
-		command = "git causal rescue " + explain.QuotePaths(paths...) + " && " + command
+		command = advice.Run("git causal rescue", paths...).Then(command)
 	}
 	return command, err
 }
 
-// formatFinishCommand returns the command that finishes an operation whose only unmerged files are
-// mergeable ones from which the user has removed the conflict markers. Otherwise it returns "".
-func formatFinishCommand(ctx context.Context, repo *gitrepo.Repository, operation string) (string, error) {
+// buildFinishCommand returns the command that finishes an operation whose only unmerged files are
+// mergeable ones from which the user has removed the conflict markers. Otherwise it returns nil.
+func buildFinishCommand(ctx context.Context, repo *gitrepo.Repository, operation string) (advice.Script, error) {
 	unmerged, err := snapshot.ListUnmerged(ctx, repo)
 	if err != nil || len(unmerged) == 0 {
-		return "", err
+		return nil, err
 	}
 	paths := slices.Sorted(maps.Keys(unmerged))
 	isUnmergeable, err := snapshot.FindUnmergeable(ctx, repo, paths)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	for _, path := range paths {
 		// Git writes no markers where one side has no file.
 		hadMarkers := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
 		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(repo, path)
 		if !hadMarkers || !isText || snapshot.HasWorkingMarkers(repo, path) {
-			return "", nil
+			return nil, nil
 		}
 	}
-	return FormatContinueCommand(operation, paths), nil
+	return BuildContinueCommand(operation, paths), nil
 }
 
-// FormatContinueCommand returns the command that stages only unmergedPaths, and continues operation.
-func FormatContinueCommand(operation string, unmergedPaths []string) string {
-	command := "git -c core.editor=true " + operation + " --continue"
+// BuildContinueCommand returns the command that stages only unmergedPaths, and continues operation.
+func BuildContinueCommand(operation string, unmergedPaths []string) advice.Script {
+	command := advice.Run("git -c core.editor=true", operation).With("--continue")
 	if len(unmergedPaths) == 0 {
 		return command
 	}
-	return "git add -- " + explain.QuotePathspecs(unmergedPaths...) + " && " + command
+	return advice.Run("git add --").WithPathspecs(unmergedPaths...).Then(command)
 }
 
 // ListEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
@@ -91,16 +90,16 @@ func FindOperationBranch(ctx context.Context, repo *gitrepo.Repository, server *
 }
 
 // GetContinueCommand returns the next step of a working copy that may be in a conflict or a Git operation.
-func GetContinueCommand(ctx context.Context, repo *gitrepo.Repository) (string, error) {
+func GetContinueCommand(ctx context.Context, repo *gitrepo.Repository) (advice.Script, error) {
 	changes, err := snapshot.ListChanges(ctx, repo)
 	operation := repo.GetOperationInProgress()
 	isStaged := slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsStaged })
 	switch {
 	case operation == "" || slices.ContainsFunc(changes, snapshot.Change.IsUnmerged):
-		return "git causal status", err
+		return advice.Run("git causal status"), err
 	case !isStaged && operation != "merge" && operation != "rebase":
 		// These refuse to continue with an empty commit.
-		return "git " + operation + " --skip", err
+		return advice.Run("git", operation).With("--skip"), err
 	}
-	return fmt.Sprintf("git -c core.editor=true %s --continue", operation), err
+	return BuildContinueCommand(operation, nil), err
 }

@@ -3,9 +3,8 @@ package branches
 import (
 	"context"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/connection"
@@ -31,10 +30,9 @@ func RefuseNameCollision(ctx context.Context, repo *gitrepo.Repository, server *
 	if pushed.Scope != "" {
 		summary += ", in scope " + explain.FormatName(pushed.Scope)
 	}
-	return refusal.Refuse(refusal.CodeUsage, summary+". It is not the upstream of yours. Choose, then repeat the command.",
-		"Give yours another name:  "+shellescape.QuoteCommand([]string{"git", "branch", "--move", name + "-" + server.Credentials.GetAccountName()}),
-		"Or let your next submit add your branch's commits to that one:  "+shellescape.QuoteCommand([]string{"git", "fetch", remoteName, name})+
-			" && "+shellescape.QuoteCommand([]string{"git", "branch", "--set-upstream-to=" + remoteName + "/" + name}))
+	return advice.Refuse(refusal.CodeUsage, summary+". It is not the upstream of yours. Choose, then repeat the command.",
+		advice.NewRemedy("Give yours another name", advice.Script{{"git", "branch", "--move", name + "-" + server.Credentials.GetAccountName()}}),
+		advice.NewRemedy("Or let your next submit add your branch's commits to that one", advice.Script{{"git", "fetch", remoteName, name}}, advice.Script{{"git", "branch", "--set-upstream-to=" + remoteName + "/" + name}}))
 }
 
 // RescanNewBranch corrects s.repo.BaseRevision and files, the result of ScanChanges, if they are relative to another branch of the same name.

@@ -16,6 +16,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -78,8 +79,8 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		err = origin.StoreCredentials(ctx, credentials)
 	}
 	if errors.Is(err, remote.ErrNotStored) {
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Your credential helper did not keep the token. " +
-			"Add it there, or set " + remote.TokenVariable + "; otherwise Git asks for it each time."})
+		notice.NotifyInfo(reporter, "Your credential helper did not keep the token. "+
+			"Add it there, or set "+remote.TokenVariable+"; otherwise Git asks for it each time.")
 	} else if err != nil {
 		return SetupResult{}, err
 	}
@@ -92,7 +93,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		}
 	}
 	if len(origin.ListTransferAgentOverrides()) > 0 {
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone turns " + remote.TransferAgentKey + " off for this server, which must store every LFS object."})
+		notice.NotifyInfo(reporter, "This clone turns "+remote.TransferAgentKey+" off for this server, which must store every LFS object.")
 	}
 	if err := configureClone(ctx, repo, origin, credentials.User); err != nil {
 		return SetupResult{}, err
@@ -136,11 +137,8 @@ func RefuseUnsupportedPushURL(origin *remote.Remote, remoteName string) error {
 	if pushURL == "" {
 		return nil
 	}
-	return refusal.Refuse(refusal.CodeUsage, "Remote "+remoteName+" has a push URL that is not HTTP, which failover cannot serve.",
-		"Make it a remote of its own, and push to that separately:  "+
-			shellescape.QuoteCommand([]string{"git", "remote", "add", "--", remoteName + "-mirror", pushURL})+" && "+
-			shellescape.QuoteCommand([]string{"git", "config", "--fixed-value", "--unset-all", "remote." + remoteName + ".pushurl", pushURL})+
-			" && git causal setup")
+	return advice.Refuse(refusal.CodeUsage, "Remote "+remoteName+" has a push URL that is not HTTP, which failover cannot serve.",
+		advice.NewRemedy("Make it a remote of its own, and push to that separately", advice.Script{{"git", "remote", "add", "--", remoteName + "-mirror", pushURL}}, advice.Script{{"git", "config", "--fixed-value", "--unset-all", "remote." + remoteName + ".pushurl", pushURL}}, advice.Run("git causal setup")))
 }
 
 // SignIn returns credentials that the server accepts, and completes origin's replicas.
@@ -149,7 +147,7 @@ func SignIn(ctx context.Context, origin *remote.Remote, options SetupOptions) (r
 		origin.ReplicaURLs = origin.ReplicaURLs[:1]
 	}
 	if err := origin.AddReplicas(options.ReplicaURLs); err != nil {
-		return remote.Credentials{}, refusal.Refuse(refusal.CodeUsage, "A replica's URL must start with http:// or https://.")
+		return remote.Credentials{}, advice.Refuse(refusal.CodeUsage, "A replica's URL must start with http:// or https://.")
 	}
 	credentials, server, err := tryCredentials(ctx, origin, options.Credentials)
 	if api.GetCode(err) == api.CodeUnauthenticated && credentials.Token != "" && options.Credentials.Token == "" {
@@ -244,7 +242,7 @@ func configureClone(ctx context.Context, repo *gitrepo.Repository, origin *remot
 // installLFS configures the LFS filter and hooks. It leaves the user's own hooks, and a global hook directory, alone.
 func installLFS(ctx context.Context, git gitcli.Runner, skipsSmudge bool, reporter notice.Reporter) error {
 	if git.Run(ctx, "lfs", "version") != nil {
-		return refusal.Refuse(refusal.CodeUsage, "Git LFS is not installed. Get it from https://git-lfs.com, then run:  git causal setup")
+		return advice.Refuse(refusal.CodeUsage, advice.NewRemedy("Git LFS is not installed. Get it from https://git-lfs.com, then run", advice.Run("git causal setup")))
 	}
 	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo", "--skip-smudge="+strconv.FormatBool(skipsSmudge)); err != nil {
 		return err
@@ -258,12 +256,17 @@ func installLFS(ctx context.Context, git gitcli.Runner, skipsSmudge bool, report
 	// Of its hooks only pre-push is needed, which it installs first.
 	hookPath, err := git.Read(ctx, "rev-parse", "--path-format=absolute", "--git-path", "hooks/pre-push")
 	if hook, _ := os.ReadFile(hookPath); !strings.Contains(string(hook), "lfs pre-push") {
-		message := "The Git LFS hooks were not installed, because other hooks are in the way.\nSee what to add to them:  git lfs update --manual"
-		if isShared {
-			message = "The Git LFS hooks were not installed, because all of your repositories share core.hooksPath.\n" +
-				"A stock push needs them. Install them there:  git lfs update"
+		message := advice.Message{
+			"The Git LFS hooks were not installed, because other hooks are in the way.",
+			advice.NewRemedy("See what to add to them", advice.Run("git lfs update --manual")),
 		}
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: message})
+		if isShared {
+			message = advice.Message{
+				"The Git LFS hooks were not installed, because all of your repositories share core.hooksPath.",
+				advice.NewRemedy("A stock push needs them. Install them there", advice.Run("git lfs update")),
+			}
+		}
+		notice.NotifyInfo(reporter, message)
 	}
 	return err
 }

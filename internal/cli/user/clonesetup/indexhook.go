@@ -22,8 +22,9 @@ func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter no
 		return err
 	}
 	if !isInstalled {
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone has its own Git hooks, so an edit that you save over a placeholder " +
-			"and stage with Git may go undetected.\nTo change that, add this line to " + worktree.HookName + ":  git causal " + worktree.HookSubcommand})
+		notice.NotifyInfo(reporter,
+			"This clone has its own Git hooks, so an edit that you save over a placeholder and stage with Git may go undetected.",
+			"To change that, add this line to "+worktree.HookName+":  git causal "+worktree.HookSubcommand)
 	}
 	if repo.Config.Get("core.splitindex") == "" {
 		return nil

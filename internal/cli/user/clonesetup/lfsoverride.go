@@ -6,8 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"al.essio.dev/pkg/shellescape"
-
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -41,13 +40,13 @@ func overrideForeignLFSURLs(ctx context.Context, repo *gitrepo.Repository, serve
 func warnAboutSecondRemote(origin *remote.Remote, remoteName string, isForeign bool, reporter notice.Reporter) {
 	switch {
 	case origin.HasSecondRemote() && origin.CanOverrideLFSURL():
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Git LFS would send your token to any host, so this clone sets lfs.url, " +
-			"and a push to any remote uploads its LFS objects to " + remoteName + ".\n" +
-			"To upload them to another remote:  git -c lfs.pushurl=LFS_URL lfs push --all REMOTE"})
+		notice.NotifyInfo(reporter,
+			"Git LFS would send your token to any host, so this clone sets lfs.url, and a push to any remote uploads its LFS objects to "+remoteName+".",
+			advice.NewRemedy("To upload them to another remote", advice.Run("git -c lfs.pushurl=LFS_URL lfs push --all REMOTE")))
 	case origin.HasSecondRemote() && isForeign:
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "Git LFS is configured for another server, as in .lfsconfig, so stock Git locks and " +
-			"uploads there. An override would also redirect this clone's second remote.\n" +
-			"Remove that URL from .lfsconfig on each branch, or remove the second remote and run:  git causal setup"})
+		notice.NotifyInfo(reporter,
+			"Git LFS is configured for another server, as in .lfsconfig, so stock Git locks and uploads there. An override would also redirect this clone's second remote.",
+			advice.NewRemedy("Remove that URL from .lfsconfig on each branch, or remove the second remote and run", advice.Run("git causal setup")))
 	}
 }
 
@@ -117,9 +116,8 @@ func CheckUploadTarget(ctx context.Context, remoteName, pushURL string) error {
 	if err != nil || !remote.IsUploadMisdirected(ctx, git, config, remoteName, pushURL) {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeUsage, "Nothing was pushed: this clone sets lfs.pushurl, so that server would get no LFS objects.",
-		"Repeat the push, with your arguments after:  "+
-			shellescape.QuoteCommand([]string{"git", "-c", "lfs.pushurl=" + remote.DeriveLFSURL(pushURL), "push"}))
+	return advice.Refuse(refusal.CodeUsage, "Nothing was pushed: this clone sets lfs.pushurl, so that server would get no LFS objects.",
+		advice.NewRemedy("Repeat the push, with your arguments after", advice.Script{{"git", "-c", "lfs.pushurl=" + remote.DeriveLFSURL(pushURL), "push"}}))
 }
 
 // OverrideFetchedLFSURLs runs overrideLaterLFSURLs between a stock fetch and the checkout of a pull.

@@ -1,9 +1,11 @@
 package commandline
 
 import (
+	"slices"
+	"strings"
 	"time"
 
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 )
 
 // RelatedChoice says whether a carry of a file of an unknown format takes its related files: the assets that its
@@ -17,12 +19,12 @@ const (
 	RelatedOmitted   RelatedChoice = "without"
 )
 
-// FormatFlag returns the flag of the choice and a space, or "".
+// FormatFlag returns the flag of the choice, or "".
 func (c RelatedChoice) FormatFlag() string {
 	if c != RelatedIncluded && c != RelatedOmitted {
 		return ""
 	}
-	return "--" + string(c) + "-related "
+	return "--" + string(c) + "-related"
 }
 
 // LockOptions are the arguments of Lock.
@@ -48,35 +50,39 @@ type LockOptions struct {
 	IsForRestore bool
 }
 
-// FormatCommand returns the command that repeats a sync with these options.
-func (o LockOptions) FormatCommand() string {
-	if o.Wait {
-		return o.FormatWaitCommand()
-	}
-	command := "git causal lock --sync "
-	if o.Take {
-		command = "git causal lock --take "
-	}
-	if o.KeepBoth {
-		command += "--keep-both "
-	}
-	if o.Move {
-		command += "--move "
-	}
-	return command + o.Related.FormatFlag() + explain.QuotePaths(o.Paths...)
+// BuildCommand returns the command that repeats a sync with these options.
+func (o LockOptions) BuildCommand() advice.Script {
+	return advice.Run("git causal lock").WithFlag("--wait", o.Wait).WithFlag("--sync", !o.Wait && !o.Take).WithFlag("--take", o.Take).
+		WithFlag("--keep-both", o.KeepBoth).WithFlag("--move", o.Move).With(o.Related.FormatFlag(), o.Paths...)
 }
 
-// FormatWaitCommand returns the command that queues for the files, with the choices that the user has made.
-func (o LockOptions) FormatWaitCommand() string {
-	command := "git causal lock --wait "
-	if o.Take {
-		command += "--take "
+// BuildWaitCommand returns the command that queues for the files, with the choices that the user has made.
+func (o LockOptions) BuildWaitCommand() advice.Script {
+	o.Wait = true
+	return o.BuildCommand()
+}
+
+// AddChoices adds Take, Move and Related to each lock command of script. The server advises
+// those without the user's options, so each would ask for the choice that it lacks.
+func (o LockOptions) AddChoices(script advice.Script) advice.Script {
+	prefix := []string{"git", "causal", "lock"}
+	if len(script) == 0 || !script[:1].HasCommand("git causal lock") {
+		return script
 	}
-	if o.KeepBoth {
-		command += "--keep-both "
+	arguments := script[0]
+	pathIndex := len(prefix)
+	for pathIndex < len(arguments) && strings.HasPrefix(arguments[pathIndex], "--") {
+		pathIndex++
 	}
-	if o.Move {
-		command += "--move "
+	flags := slices.Clone(arguments[len(prefix):pathIndex])
+	if o.Take && !slices.Contains(flags, "--take") {
+		flags = append(slices.DeleteFunc(flags, func(flag string) bool { return flag == "--sync" }), "--take")
 	}
-	return command + o.Related.FormatFlag() + explain.QuotePaths(o.Paths...)
+	if o.Move && !slices.Contains(flags, "--move") {
+		flags = append(flags, "--move")
+	}
+	if o.Related.FormatFlag() != "" && !slices.Contains(flags, RelatedIncluded.FormatFlag()) && !slices.Contains(flags, RelatedOmitted.FormatFlag()) {
+		flags = append(flags, o.Related.FormatFlag())
+	}
+	return advice.Script{slices.Concat(prefix, flags, arguments[pathIndex:])}.Then(script[1:])
 }

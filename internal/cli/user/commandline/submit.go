@@ -4,37 +4,27 @@ import (
 	"strings"
 	"unicode"
 
-	"al.essio.dev/pkg/shellescape"
-
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
-// FormatCommand returns the command that repeats the submit once its changes are committed.
-func (o SubmitOptions) FormatCommand() string {
-	command := "git causal submit"
-	if o.KeepLocks {
-		command += " --keep-locks"
-	}
-	if o.Overwrite {
-		command += " --overwrite"
-	}
-	if o.OverwriteUnseen {
-		command += " --overwrite-unseen"
-	}
+// BuildCommand returns the command that repeats the submit once its changes are committed.
+func (o SubmitOptions) BuildCommand() advice.Script {
+	command := advice.Run("git causal submit").WithFlag("--keep-locks", o.KeepLocks).WithFlag("--overwrite", o.Overwrite).
+		WithFlag("--overwrite-unseen", o.OverwriteUnseen).WithFlag("--land", o.Land)
 	if o.Land {
-		command += " --land"
-	}
-	if o.Land && len(o.Paths) > 0 {
-		command += " " + explain.QuotePaths(o.Paths...)
+		return command.With("", o.Paths...)
 	}
 	return command
 }
 
-const (
-	// CommitCure is the advice for uncommitted changes.
-	CommitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
-	RetryCure  = "Try again:  "
-)
+// CommitRemedy is the advice for uncommitted changes.
+var CommitRemedy = advice.NewRemedy("Commit and submit them", advice.Run("git causal submit -m", advice.ExampleMessage))
+
+// NewRetryRemedy is the advice to repeat the submit.
+func (o SubmitOptions) NewRetryRemedy() api.Remedy {
+	return advice.NewRemedy("Try again", o.BuildCommand())
+}
 
 // SubmitOptions are the arguments of Submit.
 type SubmitOptions struct {
@@ -51,14 +41,14 @@ type SubmitOptions struct {
 	Land bool
 }
 
-// FormatCommitCommand returns the command that repeats a submit that may not have committed yet.
-func (o SubmitOptions) FormatCommitCommand() string {
+// BuildCommitCommand returns the command that repeats a submit that may not have committed yet.
+func (o SubmitOptions) BuildCommitCommand() advice.Script {
 	if o.Message == "" {
-		return o.FormatCommand()
+		return o.BuildCommand()
 	}
-	paths := explain.QuotePaths(o.Paths...)
+	paths := o.Paths
 	o.Paths = nil
 	// Advice is translated line by line, and cmd.exe cannot quote a line break.
 	message := strings.Join(strings.FieldsFunc(o.Message, unicode.IsControl), " ")
-	return strings.TrimSpace(o.FormatCommand() + " -m " + shellescape.Quote(message) + " " + paths)
+	return o.BuildCommand().WithArguments("-m", message).With("", paths...)
 }

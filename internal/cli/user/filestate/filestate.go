@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -75,7 +76,9 @@ type FileReport struct {
 	// Problem says why the file is not safe, if State alone does not.
 	Problem string `json:"problem,omitempty"`
 	// NextCommand makes the file safe. It is empty if only a text editor can.
-	NextCommand string `json:"next_command,omitempty"`
+	NextCommand advice.Script `json:"next_command,omitempty"`
+	// NextArguments has the argument list of each command of NextCommand. Only status sets it.
+	NextArguments [][]string `json:"next_arguments,omitempty"`
 
 	// TakenLink is the head, if the trunk lacks it and the change brings it to the branch.
 	TakenLink *api.Link `json:"-"`
@@ -97,21 +100,21 @@ func (f FileReport) IsUnpushableEdit() bool {
 // RefuseUnpushableEdit explains why an edit cannot land.
 func (f FileReport) RefuseUnpushableEdit() *api.Refusal {
 	name := explain.FormatName(f.Path)
-	cure := "Save your version and make the branch pushable:  git causal rescue " + explain.QuotePaths(f.Path)
+	cure := advice.NewRemedy("Save your version and make the branch pushable", advice.Run("git causal rescue", f.Path))
 	var result *api.Refusal
 	switch {
 	case f.Problem != "":
-		result = refusal.Refuse(refusal.CodeLocalEdits, name+": "+f.Problem, cure)
+		result = advice.Refuse(refusal.CodeLocalEdits, name+": "+f.Problem, cure)
 	case f.State == StateConflict:
-		lines := []string{
+		lines := advice.Message{
 			"Your " + string(f.Change) + " edit of " + name + " conflicts with a newer edit.",
 			explain.DescribeLink(f.MissingLink), cure,
 		}
-		result = refusal.Refuse(refusal.CodeLocalEdits, append(lines, explain.AdviseRetract(f.MissingLink)...)...)
+		result = advice.Refuse(refusal.CodeLocalEdits, append(lines, explain.AdviseRetract(f.MissingLink)...))
 		result.MissingLink, result.MissingRevision = f.MissingLink, f.MissingLink.Revision
 	default:
 		cause := "because " + f.Lock.Owner.Name + " holds the lock."
-		result = refusal.Refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, "+cause, cure)
+		result = advice.Refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, "+cause, cure)
 	}
 	result.Path, result.Lock = f.Path, f.Lock
 	return result
@@ -262,26 +265,23 @@ func assessFile(server *connection.Connection, file AssessedFile) FileReport {
 		report.retractedLinks = status.RetractedLinks
 	}
 	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.Change != changeset.ChangeUncommitted)
-	lockOption := ""
-	if status.IsBaseBehind || status.IsBranchBehind || status.IsGroupBehind {
-		lockOption = "--sync "
-	}
-	command := "git causal lock " + lockOption
+	isBehind := status.IsBaseBehind || status.IsBranchBehind || status.IsGroupBehind
+	command := advice.Run("git causal lock").WithFlag("--sync", isBehind)
 	switch isOwn := lockset.IsOwnLock(server, status.Lock); {
 	case file.lacksHead && file.isEdited:
-		report.State, report.NeedsRescue, command = StateConflict, true, "git causal rescue "
+		report.State, report.NeedsRescue, command = StateConflict, true, advice.Run("git causal rescue")
 	case file.refusal != nil:
 		report.State, report.MissingLink = StateConflict, file.refusal.MissingLink
 		report.Problem, _, _ = strings.Cut(file.refusal.Message, "\n")
 		report.DiscardsEdit = file.refusal.Code == api.CodeDiscardsEdit
 		if report.MissingLink != nil {
-			report.NextCommand = "git causal merge"
+			report.NextCommand = advice.Run("git causal merge")
 		}
 		return report
 	case lockset.IsHeldElsewhere(server, status.Lock):
-		report.State, command = StateElsewhere, "git causal lock --move "+lockOption
+		report.State, command = StateElsewhere, advice.Run("git causal lock --move").WithFlag("--sync", isBehind)
 	case status.Lock != nil && !isOwn:
-		report.State, command = StateHeld, "git causal lock --wait "
+		report.State, command = StateHeld, advice.Run("git causal lock --wait")
 	case file.lacksHead:
 		report.State = StateBehind
 	case isOwn:
@@ -294,7 +294,7 @@ func assessFile(server *connection.Connection, file AssessedFile) FileReport {
 		report.State = StateUnlocked
 	}
 	if !report.IsSafeToEdit {
-		report.NextCommand = command + explain.QuotePaths(file.Path)
+		report.NextCommand = command.With("", file.Path)
 	}
 	return report
 }
@@ -344,12 +344,12 @@ func reportUnresolved(ctx context.Context, repo *gitrepo.Repository, file Assess
 	switch {
 	case !isText:
 		report.Problem = "It has an unresolved conflict."
-		report.NextCommand = "git causal rescue " + explain.QuotePaths(file.Path)
+		report.NextCommand = advice.Run("git causal rescue", file.Path)
 	case hasMarkers:
-		report.Problem, report.NextCommand = "It has conflict markers. Resolve them in a text editor.", ""
+		report.Problem, report.NextCommand = "It has conflict markers. Resolve them in a text editor.", nil
 	default:
 		report.Problem = "Its conflict is not marked as resolved."
-		report.NextCommand = "git add -- " + explain.QuotePathspecs(file.Path)
+		report.NextCommand = advice.Run("git add --").WithPathspecs(file.Path)
 	}
 	return nil
 }

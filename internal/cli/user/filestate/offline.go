@@ -7,16 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"al.essio.dev/pkg/shellescape"
 	"github.com/dustin/go-humanize"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/positions"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -172,13 +171,13 @@ func GuessScope(ctx context.Context, repo *gitrepo.Repository, ledger localstate
 	case 1:
 		return choices[0].Name, nil
 	}
-	lines := []string{"You are offline, and this clone cannot tell the scope of this working copy."}
+	lines := advice.Message{"You are offline, and this clone cannot tell the scope of this working copy."}
 	for _, choice := range choices {
 		command := []string{"git", "branch", "--set-upstream-to=" + repo.Remote + "/" + choice.Trunk}
 		if name == "" {
 			command = []string{"git", "switch", choice.Trunk}
 		}
-		lines = append(lines, "For scope "+choice.Name+":  "+shellescape.QuoteCommand(command))
+		lines = append(lines, advice.NewRemedy("For scope "+choice.Name, advice.Script{command}))
 	}
-	return "", refusal.Refuse(api.CodeAmbiguousScope, lines...)
+	return "", advice.Refuse(api.CodeAmbiguousScope, lines)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -144,10 +145,10 @@ func (c *Checker) listEditsOfBranch(
 	return edits, nil
 }
 
-func describeBranchWithEdit(branch string) (problem, command string) {
+func describeBranchWithEdit(branch string) (problem string, command advice.Script) {
 	name := explain.FormatName(branch)
 	problem = "Your branch " + name + " has an unpushed edit of it, and only one of two edits can land."
-	return problem, "git switch " + explain.QuotePaths(branch)
+	return problem, advice.Run("git switch", branch)
 }
 
 // MarkEditsOnOtherBranches makes the held, unchanged files of reports unsafe to edit if another branch has edited them.
@@ -189,7 +190,7 @@ func (c *Checker) ReportEditsOnOtherBranches(
 	}
 	for _, branch := range slices.Sorted(maps.Keys(pathsByBranch)) {
 		problem, command := describeBranchWithEdit(branch)
-		notice.NotifyInfo(c.reporter, "Do not edit "+refusal.DescribePaths(pathsByBranch[branch])+" here. "+problem, "Continue there:  "+command)
+		notice.NotifyInfo(c.reporter, "Do not edit "+refusal.DescribePaths(pathsByBranch[branch])+" here. "+problem, advice.NewRemedy("Continue there", command))
 	}
 	return err
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -57,14 +57,14 @@ func addStashedEdits(
 		if err != nil {
 			return err
 		}
-		switch name := explain.QuotePaths(stash.Name); {
+		switch name := stash.Name; {
 		case change.New.ID == committed.ID:
 		case stash.Name == "":
-			edits[lock.ID] = "Git has stashed them until its unfinished operation ends. See how to finish that:  git status"
+			edits[lock.ID] = advice.NewRemedy("Git has stashed them until its unfinished operation ends. See how to finish that", advice.Run("git status"))
 		case change.Old.ID == committed.ID:
-			edits[lock.ID] = "They are stashed. Bring them back, then submit them:  git stash pop " + name
+			edits[lock.ID] = advice.NewRemedy("They are stashed. Bring them back, then submit them", advice.Run("git stash pop", name))
 		case !isFromThisBranch && stash.Time.After(lock.LockedAt.Add(-clockTolerance)):
-			edits[lock.ID] = "They were stashed on another branch. See which:  git log -1 --format=%s " + name
+			edits[lock.ID] = advice.NewRemedy("They were stashed on another branch. See which", advice.Run("git log -1 --format=%s", name))
 		}
 	}
 	return nil

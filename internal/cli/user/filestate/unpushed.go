@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -25,7 +26,7 @@ import (
 const clockTolerance = time.Hour
 
 // LockedEdits maps the id of a lock to the advice that pushes its file's unpushed edit.
-type LockedEdits map[string]string
+type LockedEdits map[string]api.Remedy
 
 // FindLockedEdits looks at the current branch, the one on which each lock was
 // taken, those with unpushed or later commits, and the stash.
@@ -87,10 +88,10 @@ func (c *Checker) addBranchEdits(
 	}
 	// The asset is last, so that its advice replaces that of a sidecar. A submit of its path includes the sidecars.
 	for _, lock := range slices.Backward(lockset.ExpandLocks(locks)) {
-		command := unpushed.GetCure(lock.Path)
-		isEdited := command != "" && (branch == lock.Branch || branch == c.repo.Branch || canLand[lock.Path])
+		command := unpushed.GetRemedy(lock.Path)
+		isEdited := command != nil && (branch == lock.Branch || branch == c.repo.Branch || canLand[lock.Path])
 		if isEdited {
-			edits[lock.ID] = "Push them and release the lock:  " + command
+			edits[lock.ID] = advice.NewRemedy("Push them and release the lock", command)
 		}
 	}
 	return nil
@@ -100,10 +101,10 @@ func (c *Checker) addBranchEdits(
 func RefuseLockedEdits(repo *gitrepo.Repository, locks []api.Lock, edits LockedEdits) error {
 	var refusals []*api.Refusal
 	for _, lock := range locks {
-		if advice, isEdited := edits[lock.ID]; isEdited {
-			refusal := refusal.Refuse(refusal.CodeLocalEdits,
+		if remedy, isEdited := edits[lock.ID]; isEdited {
+			refusal := advice.Refuse(refusal.CodeLocalEdits,
 				explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
-				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(repo.GetRelativePath(lock.Path)))
+				remedy, advice.NewRemedy("Or release it anyway", advice.Run("git causal unlock --force", repo.GetRelativePath(lock.Path))))
 			refusal.Path = lock.Path
 			refusals = append(refusals, refusal)
 		}
@@ -111,8 +112,9 @@ func RefuseLockedEdits(repo *gitrepo.Repository, locks []api.Lock, edits LockedE
 	combined := explain.CombineFiles(refusals, "Nothing was unlocked.")
 	if len(refusals) > explain.MaxListedFiles {
 		paths := sliceutil.MapSlice(refusals, func(refusal *api.Refusal) string { return repo.GetRelativePath(refusal.Path) })
-		combined.Message += "\nPush this branch's edits:  git causal submit -m \"Describe the change\" " + explain.QuotePaths(paths...) +
-			"\nOr release them all anyway:  git causal unlock --force " + explain.QuotePaths(paths...)
+		advice.Append(combined,
+			advice.NewRemedy("Push this branch's edits", advice.Run("git causal submit -m", advice.ExampleMessage).With("", paths...)),
+			advice.NewRemedy("Or release them all anyway", advice.Run("git causal unlock --force", paths...)))
 	}
 	return combined
 }
@@ -123,17 +125,17 @@ func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch str
 		return edits, err
 	}
 	if branch == repo.Branch {
-		edits.SubmitCommand, edits.PathPrefix = "git causal submit", repo.GetRelativePath("")
+		edits.SubmitCommand, edits.PathPrefix = advice.Run("git causal submit"), repo.GetRelativePath("")
 		edits.Changes, err = changeset.ScanChanges(ctx, repo)
 		return edits, err
 	}
 	worktree, err := repo.OpenWorktree(ctx, branch)
 	if worktree == nil {
-		edits.SubmitCommand = "git switch " + explain.QuotePaths(branch) + " && git causal submit"
+		edits.SubmitCommand = advice.Run("git switch", branch).Then(advice.Run("git causal submit"))
 		return edits, err
 	}
 	defer worktree.Close()
-	edits.SubmitCommand, edits.Changes = "git -C "+explain.QuotePaths(worktree.Root)+" causal submit", changeset.LocalFiles{}
+	edits.SubmitCommand, edits.Changes = advice.Run("git -C", worktree.Root).With("causal submit"), changeset.LocalFiles{}
 	return edits, edits.Changes.AddUncommitted(ctx, worktree)
 }
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/conversion"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -51,26 +51,26 @@ func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options co
 	if err != nil || len(paths) == 0 {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, "Git converted line ends in the binary content of "+refusal.SummarizePaths(paths)+" when it was staged. "+corruptionConsequence,
-		"Stage its exact bytes, and submit again:  "+formatRestageCommand(paths, nil, options, repo.GetRelativePath))
+	return advice.Refuse(refusal.CodeLocalEdits, "Git converted line ends in the binary content of "+refusal.SummarizePaths(paths)+" when it was staged. "+corruptionConsequence,
+		advice.NewRemedy("Stage its exact bytes, and submit again", buildRestageCommand(paths, nil, options, repo.GetRelativePath)))
 }
 
 const corruptionConsequence = "Nothing was committed or pushed."
 
-// formatRestageCommand returns the command that repeats a submit with the exact bytes of paths, and with attributesPaths.
-func formatRestageCommand(paths, attributesPaths []string, options commandline.SubmitOptions, getRelativePath func(string) string) string {
+// buildRestageCommand returns the command that repeats a submit with the exact bytes of paths, and with attributesPaths.
+func buildRestageCommand(paths, attributesPaths []string, options commandline.SubmitOptions, getRelativePath func(string) string) advice.Script {
 	if options.Message == "" || len(options.Paths) > 0 {
 		options.Paths = sliceutil.ListDistinct(slices.Concat(options.Paths, sliceutil.MapSlice(slices.Concat(attributesPaths, paths), getRelativePath)))
 	}
 	options.Message = cmp.Or(options.Message, "Stop converting binary files")
 	// Git does not read a staged or committed file again after a change of its attributes. --renormalize takes only tracked files.
-	pathspecs := explain.QuotePathspecs(paths...)
-	return "git add --sparse -- " + pathspecs + " && git add --sparse --renormalize -- " + pathspecs + " && " + options.FormatCommitCommand()
+	return slices.Concat(advice.Run("git add --sparse --").WithPathspecs(paths...),
+		advice.Run("git add --sparse --renormalize --").WithPathspecs(paths...), options.BuildCommitCommand())
 }
 
 func explainCorruptions(corruptions map[string]conversion.Corruption, options commandline.SubmitOptions, getRelativePath func(string) string) error {
 	paths := slices.Sorted(maps.Keys(corruptions))
-	var causes, advice, attributesPaths []string
+	var causes, lines, attributesPaths []string
 	for _, filePath := range paths {
 		corruption := corruptions[filePath]
 		attributesPath, pattern := refusal.GetOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)
@@ -78,13 +78,10 @@ func explainCorruptions(corruptions map[string]conversion.Corruption, options co
 			pattern = "*" + extension
 		}
 		causes, attributesPaths = append(causes, corruption.Attributes), append(attributesPaths, attributesPath)
-		advice = append(advice, refusal.FormatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
+		lines = append(lines, refusal.FormatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
 	}
-	causes, advice, attributesPaths = sliceutil.ListDistinct(causes), sliceutil.ListDistinct(advice), sliceutil.ListDistinct(attributesPaths)
-	return refusal.Refuse(refusal.CodeLocalEdits, slices.Concat(
-		[]string{"Git would corrupt the binary content of " + refusal.SummarizePaths(paths) + ", because of the attribute " +
-			strings.Join(causes, " or ") + ". " + corruptionConsequence},
-		advice,
-		[]string{"Then submit again:  " + formatRestageCommand(paths, attributesPaths, options, getRelativePath)},
-	)...)
+	causes, lines, attributesPaths = sliceutil.ListDistinct(causes), sliceutil.ListDistinct(lines), sliceutil.ListDistinct(attributesPaths)
+	return advice.Refuse(refusal.CodeLocalEdits,
+		"Git would corrupt the binary content of "+refusal.SummarizePaths(paths)+", because of the attribute "+strings.Join(causes, " or ")+". "+corruptionConsequence,
+		lines, advice.NewRemedy("Then submit again", buildRestageCommand(paths, attributesPaths, options, getRelativePath)))
 }

@@ -62,5 +62,5 @@ func (g *Guard) RefuseEditsHeldElsewhere(ctx context.Context, locks []api.Lock, 
 	if len(refusals) == 0 {
 		return true, nil
 	}
-	return false, refusal.AddCommonCure(explain.CombineFiles(refusals, "Nothing was pushed."), lockset.FormatMoveRemedy(paths))
+	return false, refusal.AddCommonRemedy(explain.CombineFiles(refusals, "Nothing was pushed."), lockset.NewMoveRemedy(paths))
 }

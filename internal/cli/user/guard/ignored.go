@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -20,8 +21,8 @@ func RefuseIgnoredFiles(ctx context.Context, repo *gitrepo.Repository, selectors
 	if err != nil || len(paths) == 0 {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeUsage, "Git ignores "+refusal.DescribePaths(paths)+". Nothing was committed.",
-		"Omit each ignored path, or add it and submit again:  git add --force --sparse "+formatPathspecs(repo, paths))
+	return advice.Refuse(refusal.CodeUsage, "Git ignores "+refusal.DescribePaths(paths)+". Nothing was committed.",
+		advice.NewRemedy("Omit each ignored path, or add it and submit again", buildGitCommand(repo, "git add --force --sparse", paths)))
 }
 
 // ListIgnoredObstacles returns the ignored files that selectors name and that a sync would overwrite: the tip of

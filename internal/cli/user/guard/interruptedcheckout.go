@@ -3,13 +3,11 @@ package guard
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path"
 	"slices"
-	"strings"
 
-	"al.essio.dev/pkg/shellescape"
-
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -60,14 +58,14 @@ func MatchNamedFiles(repo *gitrepo.Repository, selectors []pathspec.Selector) fu
 	})).Match
 }
 
-// formatPathspecs returns the arguments that make a Git command take exactly paths, however many they are.
-func formatPathspecs(repo *gitrepo.Repository, paths []string) string {
+// buildGitCommand returns the Git command words, with the arguments that make it take exactly paths, however many they are.
+func buildGitCommand(repo *gitrepo.Repository, words string, paths []string) advice.Script {
 	if len(paths) > maxCommandPaths {
 		if file, err := snapshot.StorePathspecs(repo, paths); err == nil {
-			return "--pathspec-file-nul --pathspec-from-file=" + shellescape.Quote(file)
+			return advice.Run(words).WithArguments("--pathspec-file-nul", "--pathspec-from-file="+file)
 		}
 	}
-	return "-- " + explain.QuotePathspecs(paths...)
+	return advice.Run(words).With("--").WithPathspecs(paths...)
 }
 
 // removeNestedPaths omits the paths below another one of paths, as when a file replaces a directory.
@@ -88,53 +86,53 @@ func removeNestedPaths(paths []string) []string {
 }
 
 // describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
-// confirms them if staging cannot. If it is "", a submit of only changes does.
-func describeUnchosenChanges(repo *gitrepo.Repository, changes []snapshot.Change, submitCommand string) ([]string, error) {
+// confirms them if staging cannot. If it is nil, a submit of only changes does.
+func describeUnchosenChanges(repo *gitrepo.Repository, changes []snapshot.Change, submitCommand advice.Script) (advice.Message, error) {
 	obstacles, err := snapshot.ListRestoreObstacles(repo, changes)
 	if err != nil {
 		return nil, err
 	}
 	// Only a missing file is restored. The stash saves each other one before it puts back the version of HEAD.
 	paths := sliceutil.MapSlice(changes, GetChangedPath)
-	var undoCommands []string
+	var undoCommand advice.Script
 	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !repo.IsOnDisk(path) }); len(present) > 0 {
-		undoCommands = append(undoCommands, "git stash push --include-untracked "+formatPathspecs(repo, removeNestedPaths(present)))
+		undoCommand = undoCommand.Then(buildGitCommand(repo, "git stash push --include-untracked", removeNestedPaths(present)))
 	}
 	if missing := slices.DeleteFunc(slices.Clone(paths), repo.IsOnDisk); len(missing) > 0 {
-		undoCommands = append(undoCommands, "git restore --staged --worktree "+formatPathspecs(repo, removeNestedPaths(missing)))
+		undoCommand = undoCommand.Then(buildGitCommand(repo, "git restore --staged --worktree", removeNestedPaths(missing)))
 	}
-	undoCommand := strings.Join(undoCommands, " && ")
-	undoAdvice := "Get this branch's files back:  " + undoCommand
+	var undoAdvice any = advice.NewRemedy("Get this branch's files back", undoCommand)
 	if len(obstacles) > 0 {
 		undoAdvice = "This branch's files would replace " + refusal.DescribePaths(obstacles) +
 			". To get them back, first move that out of the working copy, and run this command again."
 	}
-	confirmCommand := "git add --sparse " + formatPathspecs(repo, paths)
+	confirmCommand := buildGitCommand(repo, "git add --sparse", paths)
 	// Staging confirms nothing that the interrupted command may have staged itself.
 	if checkout.HasUnfinishedWrite(repo) {
-		confirmCommand = cmp.Or(submitCommand,
-			`git causal submit -m "Describe the change" `+explain.QuotePaths(sliceutil.MapSlice(paths, repo.GetRelativePath)...))
+		if confirmCommand = submitCommand; submitCommand == nil {
+			confirmCommand = advice.Run("git causal submit -m", advice.ExampleMessage).With("", sliceutil.MapSlice(paths, repo.GetRelativePath)...)
+		}
 	}
-	return []string{
+	return advice.Message{
 		"An interrupted switch, pull or update can leave changes such as those to " + refusal.DescribePaths(paths) +
 			". If that happened, read git status too, since Git does not record which other files it replaced.",
 		undoAdvice,
-		"Or, if you made these changes on purpose, confirm them:  " + confirmCommand,
+		advice.NewRemedy("Or, if you made these changes on purpose, confirm them", confirmCommand),
 	}, nil
 }
 
-// formatConfirmedSubmit returns the submit of options that also names paths, and selects nothing more or less.
-func formatConfirmedSubmit(repo *gitrepo.Repository, options commandline.SubmitOptions, paths []string) string {
-	selection, suffix := options.Paths, ""
+// buildConfirmedSubmit returns the submit of options that also names paths, and selects nothing more or less.
+func buildConfirmedSubmit(repo *gitrepo.Repository, options commandline.SubmitOptions, paths []string) advice.Script {
+	selection, suffix := options.Paths, advice.Script(nil)
 	if len(selection) == 0 {
 		selection = []string{repo.GetRelativePath(".")}
 		if options.Land { // With that path, --land would also publish the carries of files that are not held.
-			suffix = " && " + options.FormatCommand()
+			suffix = options.BuildCommand()
 			options.Land, options.KeepLocks = false, true
 		}
 	}
 	options.Paths = slices.Concat(selection, sliceutil.MapSlice(paths, repo.GetRelativePath))
-	return options.FormatCommitCommand() + suffix
+	return options.BuildCommitCommand().Then(suffix)
 }
 
 // RefuseUnchosenChanges refuses to commit what an unfinished checkout may have left, unless selectors name it.
@@ -147,22 +145,22 @@ func RefuseUnchosenChanges(
 	if err != nil || len(selectedPaths) == 0 {
 		return err
 	}
-	lines, err := describeUnchosenChanges(repo, unchosen, formatConfirmedSubmit(repo, options, selectedPaths))
+	lines, err := describeUnchosenChanges(repo, unchosen, buildConfirmedSubmit(repo, options, selectedPaths))
 	if err != nil {
 		return err
 	}
-	lines[0] += " Nothing was committed."
-	return refusal.Refuse(refusal.CodeLocalEdits, lines...)
+	lines[0] = fmt.Sprint(lines[0], " Nothing was committed.")
+	return advice.Refuse(refusal.CodeLocalEdits, lines)
 }
 
 // RefuseUnchosenPaths precedes advice to commit paths, which would also commit what an unfinished checkout has left there.
-func RefuseUnchosenPaths(ctx context.Context, repo *gitrepo.Repository, paths []string, alternatives ...string) error {
+func RefuseUnchosenPaths(ctx context.Context, repo *gitrepo.Repository, paths []string, alternatives ...any) error {
 	unchosen, err := scanUnchosenChanges(ctx, repo)
 	if err != nil || !slices.ContainsFunc(sliceutil.MapSlice(unchosen, GetChangedPath), pathspec.MatchFiles(paths)) {
 		return err
 	}
-	lines, err := describeUnchosenChanges(repo, unchosen, "")
-	return cmp.Or[error](err, refusal.Refuse(refusal.CodeLocalEdits, append(lines, alternatives...)...))
+	lines, err := describeUnchosenChanges(repo, unchosen, nil)
+	return cmp.Or[error](err, advice.Refuse(refusal.CodeLocalEdits, append(lines, alternatives...)))
 }
 
 func scanUnchosenChanges(ctx context.Context, repo *gitrepo.Repository) ([]snapshot.Change, error) {
@@ -188,7 +186,7 @@ func MarkUnchosenChanges(ctx context.Context, repo *gitrepo.Repository, reporter
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
 		}
 	}
-	lines, err := describeUnchosenChanges(repo, unchosen, "")
-	notice.NotifyInfo(reporter, lines...)
+	lines, err := describeUnchosenChanges(repo, unchosen, nil)
+	notice.NotifyInfo(reporter, lines)
 	return err
 }

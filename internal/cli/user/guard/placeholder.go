@@ -8,10 +8,8 @@ import (
 	"os"
 	"strings"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -50,7 +48,8 @@ func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock)
 		err = errors.New("the server lacks its LFS object")
 	}
 	if err != nil {
-		return fmt.Errorf("a file is locked, but is still a placeholder: %w\nBefore you edit it, run:  git causal download", err)
+		return advice.AddRemedy(fmt.Errorf("a file is locked, but is still a placeholder: %w", err),
+			advice.NewRemedy("Before you edit it, run", advice.Run("git causal download")))
 	}
 	return nil
 }
@@ -65,7 +64,7 @@ func RefuseUnseenEdits(ctx context.Context, repo *gitrepo.Repository, options co
 		return err
 	}
 	options.OverwriteUnseen = true
-	return refuseUnseenPaths(repo, paths, "", options.FormatCommitCommand())
+	return refuseUnseenPaths(repo, paths, nil, options.BuildCommitCommand())
 }
 
 // RefuseUnseenPush is RefuseUnseenEdits for a "git push" of refspec.
@@ -89,20 +88,20 @@ func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, ref
 	if len(paths) == 0 {
 		return err
 	}
-	rescuePrefix := ""
+	var rescuePrefix advice.Script
 	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != repo.Branch {
-		rescuePrefix = "git switch " + explain.QuotePaths(branch) + " && "
+		rescuePrefix = advice.Run("git switch", branch)
 	}
 	return refuseUnseenPaths(repo, paths, rescuePrefix,
-		shellescape.QuoteCommand([]string{"git", "-c", overwriteUnseenKey + "=true", "push", remoteName, refspec}))
+		advice.Run("git -c", overwriteUnseenKey+"=true", "push", remoteName, refspec))
 }
 
-func refuseUnseenPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand string) error {
-	return refusal.Refuse(refusal.CodeLocalEdits,
+func refuseUnseenPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand advice.Script) error {
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"Your edit lacks the content of "+refusal.DescribePaths(paths)+": "+unseenCause+". Nothing was pushed.",
-		"Save your version, and return to the branch's:  "+rescuePrefix+
-			"git causal rescue "+explain.QuotePaths(sliceutil.MapSlice(paths, repo.GetRelativePath)...),
-		"Or, to replace that content on purpose:  "+overwriteCommand)
+		advice.NewRemedy("Save your version, and return to the branch's",
+			rescuePrefix, advice.Run("git causal rescue", sliceutil.MapSlice(paths, repo.GetRelativePath)...)),
+		advice.NewRemedy("Or, to replace that content on purpose", overwriteCommand))
 }
 
 // MarkPlaceholders corrects the reports of placeholders, and of the edits of a version that was never on disk.
@@ -132,11 +131,13 @@ func MarkPlaceholders(ctx context.Context, repo *gitrepo.Repository, reports []f
 		case isPlaceholder(report.Path):
 			report.IsSafeToEdit = false
 			report.Problem = cmp.Or(report.Problem, "The file is a placeholder: its content was not downloaded.")
-			report.NextCommand = cmp.Or(report.NextCommand, "git causal download")
+			if report.NextCommand == nil {
+				report.NextCommand = advice.Run("git causal download")
+			}
 		case isOverwritten(report.Path):
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
 			report.Problem = "Your edit lacks the file's content: " + unseenCause + "."
-			report.NextCommand = "git causal rescue " + explain.QuotePaths(repo.GetRelativePath(report.Path))
+			report.NextCommand = advice.Run("git causal rescue", repo.GetRelativePath(report.Path))
 		}
 	}
 	return err

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -39,10 +38,9 @@ func RefuseRemovedCommits(ctx context.Context, repo *gitrepo.Repository, server 
 	if err != nil {
 		return err
 	}
-	publishCommand := "git reflog expire --expire=all " + shellescape.Quote(repo.GetTrackingRef(branch.Name)) +
-		" && " + options.FormatCommand()
-	dropAdvice := fmt.Sprintf("Drop them, and submit only your later commits:  git rebase --autostash --onto %.12s %.12s && %s",
-		tip, excluded, options.FormatCommand())
+	publishCommand := advice.Run("git reflog expire --expire=all", repo.GetTrackingRef(branch.Name)).Then(options.BuildCommand())
+	var dropAdvice any = advice.NewRemedy("Drop them, and submit only your later commits",
+		advice.Run("git rebase --autostash --onto", tip.Abbreviate(), excluded.Abbreviate()), options.BuildCommand())
 	hasMergedEdits, err := history.HasMergeWithOwnChanges(ctx, repo, excluded, commit)
 	if err != nil {
 		return err
@@ -51,8 +49,8 @@ func RefuseRemovedCommits(ctx context.Context, repo *gitrepo.Repository, server 
 		// No command is advised: among removed are commits that the forced push has kept as copies.
 		dropAdvice = "A rebase would drop what you changed in a merge. Undo those that must go with git revert, and publish the result."
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		fmt.Sprintf("A forced push has removed commits from %s that your branch still has, up to %.12s. Nothing was pushed.",
 			explain.FormatName(branch.Name), removed[len(removed)-1]),
-		dropAdvice, "Or publish them again:  "+publishCommand)
+		dropAdvice, advice.NewRemedy("Or publish them again", publishCommand))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -20,7 +21,10 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-const mergeDroppedCure = "Keep both the pushed commits and yours:  git causal merge && "
+// newMergeRemedy advises a merge of the dropped commits, and then retryCommand.
+func newMergeRemedy(retryCommand advice.Script) api.Remedy {
+	return advice.NewRemedy("Keep both the pushed commits and yours", advice.Run("git causal merge"), retryCommand)
+}
 
 // RefuseRewrittenBranch refuses a request that would bring back pushed commits which the user has rewritten or dropped.
 func (g *Guard) RefuseRewrittenBranch(
@@ -50,13 +54,13 @@ func (g *Guard) RefuseRewrittenBranch(
 	case err != nil:
 		return err
 	case len(paths) > 0:
-		followUpCommand, err := formatFollowUpCommand(ctx, g.repo, dropped.Tip)
+		followUpCommand, err := buildFollowUpCommand(ctx, g.repo, dropped.Tip)
 		if err != nil {
 			return err
 		}
-		return refusal.Refuse(refusal.CodeLocalEdits, summary, "No push can replace the pushed edit of "+refusal.SummarizePaths(paths)+" unless it is retracted.",
-			fmt.Sprintf("Keep the pushed commits, and add your result as a new one:  %s && git causal lock %s && %s",
-				followUpCommand, explain.QuotePaths(paths...), options.FormatCommand()))
+		return advice.Refuse(refusal.CodeLocalEdits, summary, "No push can replace the pushed edit of "+refusal.SummarizePaths(paths)+" unless it is retracted.",
+			advice.NewRemedy("Keep the pushed commits, and add your result as a new one",
+				followUpCommand, advice.Run("git causal lock", paths...), options.BuildCommand()))
 	case isTrunk:
 		return refuseDroppedCommit(ctx, g.repo, branch, dropped.Tip, request.Commit, options, name+" is a trunk, so its commits cannot be replaced, only reverted.")
 	case tip != dropped.Tip:
@@ -65,15 +69,15 @@ func (g *Guard) RefuseRewrittenBranch(
 	return refuseDroppedCommit(ctx, g.repo, branch, dropped.Tip, request.Commit, options)
 }
 
-// formatFollowUpCommand stores the tree of HEAD as a child of parent, and returns the command that moves the branch
+// buildFollowUpCommand stores the tree of HEAD as a child of parent, and returns the command that moves the branch
 // there. "git commit" would add the user's staged changes, and cmd.exe cannot substitute the output of "git commit-tree".
-func formatFollowUpCommand(ctx context.Context, repo *gitrepo.Repository, parent oid.ID) (string, error) {
+func buildFollowUpCommand(ctx context.Context, repo *gitrepo.Repository, parent oid.ID) (advice.Script, error) {
 	head, err := repo.ReadCommit(repo.Head)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	followUp, err := repo.CreateCommit(ctx, head.Tree, "Apply the rewritten commits\n", parent)
-	return fmt.Sprintf("git reset --soft %.12s", followUp), err
+	return advice.Run("git reset --soft", followUp.Abbreviate()), err
 }
 
 // RefuseSyncOfRewrittenBranch refuses a sync that would merge rewritten commits with their pushed originals.
@@ -86,15 +90,15 @@ func RefuseSyncOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository, 
 	if err != nil || dropped.Tip.IsZero() || dropped.IsReset {
 		return err
 	}
-	summary, mergeCure := describeDroppedCommits(branch, dropped)+" Nothing was changed.", mergeDroppedCure+options.FormatCommand()
+	summary, mergeRemedy := describeDroppedCommits(branch, dropped)+" Nothing was changed.", newMergeRemedy(options.BuildCommand())
 	amendedPaths, err := listAmendedEdits(ctx, repo, server, branch.Scope, dropped.Tip, repo.Head)
 	if err != nil {
 		return err
 	}
 	if len(amendedPaths) == 0 {
-		return refusal.Refuse(refusal.CodeLocalEdits, summary, mergeCure)
+		return advice.Refuse(refusal.CodeLocalEdits, summary, mergeRemedy)
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, summary, mergeCure, "Or list the other choices:  git causal submit")
+	return advice.Refuse(refusal.CodeLocalEdits, summary, mergeRemedy, advice.NewRemedy("Or list the other choices", advice.Run("git causal submit")))
 }
 
 // findDroppedCommits also returns the server's tip of branch, if there are any.

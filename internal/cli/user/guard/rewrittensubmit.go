@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -30,8 +31,8 @@ func RefuseRewrittenSubmit(ctx context.Context, repo *gitrepo.Repository, branch
 
 // refuseDroppedCommit asks what to do about landed, a commit that branch keeps and that the submitted commit does not descend from.
 func refuseDroppedCommit(ctx context.Context, repo *gitrepo.Repository, branch api.Branch, landed, commit oid.ID, options commandline.SubmitOptions, reasons ...string) error {
-	lines := append([]string{describeDroppedCommits(branch, history.DroppedCommits{Tip: landed}) + " Nothing was pushed."}, reasons...)
-	lines = append(lines, mergeDroppedCure+options.FormatCommand())
+	lines := append(advice.Message{describeDroppedCommits(branch, history.DroppedCommits{Tip: landed}) + " Nothing was pushed."}, reasons)
+	lines = append(lines, newMergeRemedy(options.BuildCommand()))
 	// A squash of HEAD onto landed would publish a withheld carry, or repeat the pushed commits that landed lacks.
 	boundary, err := gittransfer.ListPushedBoundary(ctx, repo, commit)
 	canSquash := commit == repo.Head && len(boundary) == 1
@@ -42,12 +43,11 @@ func refuseDroppedCommit(ctx context.Context, repo *gitrepo.Repository, branch a
 		return err
 	}
 	if canSquash {
-		followUpCommand, err := formatFollowUpCommand(ctx, repo, landed)
+		followUpCommand, err := buildFollowUpCommand(ctx, repo, landed)
 		if err != nil {
 			return err
 		}
-		lines = append(lines, "Or add a commit that gives every file your version, and undoes what you dropped:  "+
-			followUpCommand+" && "+options.FormatCommand())
+		lines = append(lines, advice.NewRemedy("Or add a commit that gives every file your version, and undoes what you dropped", followUpCommand, options.BuildCommand()))
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, lines...)
+	return advice.Refuse(refusal.CodeLocalEdits, lines)
 }

@@ -2,9 +2,8 @@ package guard
 
 import (
 	"context"
-	"strings"
 
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -22,11 +21,11 @@ func RefuseUnpushedSubmodules(ctx context.Context, repo *gitrepo.Repository, tip
 	if len(paths) == 0 {
 		return err
 	}
-	lines := []string{"The commit of submodule " + refusal.DescribePaths(paths) + " is on no branch of its server. Nothing was pushed."}
+	lines := advice.Message{"The commit of submodule " + refusal.DescribePaths(paths) + " is on no branch of its server. Nothing was pushed."}
 	for _, path := range paths {
-		lines = append(lines, "Push it:  git -C "+explain.QuotePaths(repo.GetRelativePath(path))+" push")
+		lines = append(lines, advice.NewRemedy("Push it", advice.Run("git -C", repo.GetRelativePath(path)).With("push")))
 	}
-	command := options.FormatCommand()
-	return refusal.Refuse(refusal.CodeLocalEdits, append(lines, "Then submit again:  "+command,
-		"Or, if its server has that commit under a tag:  git -c push.recurseSubmodules=no "+strings.TrimPrefix(command, "git "))...)
+	command := options.BuildCommand()
+	return advice.Refuse(refusal.CodeLocalEdits, append(lines, advice.NewRemedy("Then submit again", command),
+		advice.NewRemedy("Or, if its server has that commit under a tag", advice.Run("git -c push.recurseSubmodules=no").WithArguments(command[0][1:]...))))
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -56,11 +57,11 @@ func (p SourcePaths) Describe(heading string) []string {
 }
 
 // ListRetractCommands returns, for each source, the advice that voids its edits of exactly these files.
-func (p SourcePaths) ListRetractCommands() []string {
-	var lines []string
+func (p SourcePaths) ListRetractCommands() advice.Message {
+	var lines advice.Message
 	for _, source := range p.ListSources() {
 		command := explain.RetractCommand{Branch: source.Branch, Paths: p[source]}
-		lines = append(lines, "  "+source.Author+" or an admin runs:  "+explain.FormatRetractCommand(command))
+		lines = append(lines, advice.NewRemedy("  "+source.Author+" or an admin runs", explain.BuildRetractCommand(command)))
 	}
 	return lines
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/connection"
@@ -107,18 +107,18 @@ type UnpushedEdits struct {
 	Changes     changeset.LocalFiles
 	IsCommitted map[filekey.Key]bool
 	// SubmitCommand submits that branch from the current directory.
-	SubmitCommand string
+	SubmitCommand advice.Script
 	// PathPrefix leads from the directory of submitCommand to the root.
 	PathPrefix string
 }
 
-// GetCure returns the command that pushes the edit of path, or "" if it has none.
-func (e UnpushedEdits) GetCure(path string) string {
+// GetRemedy returns the command that pushes the edit of path, or nil if it has none.
+func (e UnpushedEdits) GetRemedy(path string) advice.Script {
 	switch change := e.Changes.GetChange(path); {
 	case change == changeset.ChangeUncommitted:
-		return e.SubmitCommand + ` -m "Describe the change" ` + explain.QuotePaths(e.PathPrefix+path)
+		return e.SubmitCommand.With("-m", advice.ExampleMessage, e.PathPrefix+path)
 	case change == changeset.ChangeUnpushed || e.IsCommitted[filekey.FromPath(path)]:
 		return e.SubmitCommand
 	}
-	return ""
+	return nil
 }

@@ -2,9 +2,9 @@ package locking
 
 import (
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -31,14 +31,13 @@ func (p carryPlan) refuseConflicts(job *lockJob, carried map[filekey.Key]carry.F
 		if owner := filekey.GetGroupPath(paths[1]); filekey.FromPath(owner) == filekey.FromPath(paths[0]) {
 			problem = "would separate " + explain.FormatName(paths[0]) + " from its sidecar"
 		}
-		lines := []string{"Taking the latest edit " + problem + ". Nothing was taken or locked.", explain.DescribeLink(&file.Link)}
+		lines := advice.Message{"Taking the latest edit " + problem + ". Nothing was taken or locked.", explain.DescribeLink(&file.Link)}
 		if !file.IsBranchDeleted {
-			lines = append(lines, "If you lack that revision, merge its branch and choose a side:  git causal merge "+
-				explain.QuotePaths(file.Link.Branch))
+			lines = append(lines, advice.NewRemedy("If you lack that revision, merge its branch and choose a side", advice.Run("git causal merge", file.Link.Branch)))
 		}
 		refusal := *job.behind[0]
 		refusal.Files = job.behind
-		refusal.Message = strings.Join(append(lines, "Or keep both files, and correct them yourself:  "+confirmed.FormatCommand()), "\n")
+		advice.SetMessage(&refusal, lines, advice.NewRemedy("Or keep both files, and correct them yourself", confirmed.BuildCommand()))
 		return &refusal
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
@@ -82,7 +83,7 @@ func (p carryPlan) refuseUndecidedFiles(job *lockJob) *api.Refusal {
 		return nil
 	}
 	referrers := sliceutil.MapSlice(p.undecidedFiles, func(file relatedFile) string { return file.referrer.Link.Path })
-	lines := []string{
+	lines := advice.Message{
 		"Causal cannot tell which files the latest version of " + refusal.DescribePaths(slices.Compact(slices.Sorted(slices.Values(referrers)))) +
 			" needs. Nothing was taken or locked.",
 		explain.DescribeLink(&p.undecidedFiles[0].referrer.Link),
@@ -97,9 +98,9 @@ func (p carryPlan) refuseUndecidedFiles(job *lockJob) *api.Refusal {
 	included, omitted := job.options, job.options
 	included.Related, omitted.Related = commandline.RelatedIncluded, commandline.RelatedOmitted
 	refusal := *job.behind[0]
-	refusal.Files, refusal.Message = job.behind, strings.Join(append(lines,
-		"Take them and all that they may need, to be published with your edit:  "+included.FormatCommand(),
-		"Or do without them, since it does not use them:  "+omitted.FormatCommand(),
-	), "\n")
+	refusal.Files = job.behind
+	advice.SetMessage(&refusal, lines,
+		advice.NewRemedy("Take them and all that they may need, to be published with your edit", included.BuildCommand()),
+		advice.NewRemedy("Or do without them, since it does not use them", omitted.BuildCommand()))
 	return &refusal
 }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -38,12 +38,12 @@ func groupPlannedFiles(files []api.CarriedFile) (all, retractable linksource.Sou
 }
 
 // describeTaken says whose work a sync has brought and, with offersRetract, how to do without it.
-func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetract bool) []string {
+func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetract bool) advice.Message {
 	if len(p.Files) == 0 {
 		return nil
 	}
 	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
-	lines := all.Describe("Taken from other branches. It is published only when you submit your edit of it:")
+	lines := advice.Message{all.Describe("Taken from other branches. It is published only when you submit your edit of it:")}
 	if len(retractable) == 0 || !offersRetract {
 		return lines
 	}
@@ -53,7 +53,7 @@ func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetra
 }
 
 // describeMergeableReferences names the scripts and other text that the carried files refer to and the branch lacks.
-func (p carryPlan) describeMergeableReferences() []string {
+func (p carryPlan) describeMergeableReferences() advice.Message {
 	if len(p.MergeableReferences) == 0 {
 		return nil
 	}
@@ -66,10 +66,10 @@ func (p carryPlan) describeMergeableReferences() []string {
 			source = file.Link.Branch
 		}
 	}
-	return []string{
+	return advice.Message{
 		explain.FormatName(first.RequestedPath) + " refers to " + refusal.DescribePaths(paths) +
 			", which your branch lacks or has in another version. Mergeable files are not taken.",
-		"If you need them, merge all of that work into your branch:  git causal merge " + explain.QuotePaths(source),
+		advice.NewRemedy("If you need them, merge all of that work into your branch", advice.Run("git causal merge", source)),
 	}
 }
 
@@ -150,20 +150,19 @@ func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged
 	confirmed := job.options
 	confirmed.Take = true
 	paths := sliceutil.MapSlice(links, func(link api.Link) string { return link.Path })
-	keepAdvice := "Merge that branch, and choose the version:  git causal merge " + explain.QuotePaths(links[0].Branch)
+	keepAdvice := advice.NewRemedy("Merge that branch, and choose the version", advice.Run("git causal merge", links[0].Branch))
 	if isMerged {
-		keepAdvice = "Lock it, and keep your branch's version as a new edit:  " + confirmed.FormatCommand() + " && " +
-			explain.FormatRestoreCommand(parent.String(), paths...)
+		keepAdvice = advice.NewRemedy("Lock it, and keep your branch's version as a new edit", confirmed.BuildCommand(), explain.BuildRestoreCommand(parent.String(), paths...))
 	}
 	result := *job.behind[0]
-	result.Files, result.Message = job.behind, strings.Join([]string{
-		"Your branch edited " + refusal.DescribePaths(paths) +
+	result.Files = job.behind
+	advice.SetMessage(&result,
+		"Your branch edited "+refusal.DescribePaths(paths)+
 			" while it needed no lock, and the latest version lacks that edit.",
 		explain.DescribeLink(&links[0]),
 		"Nothing was taken or locked.",
 		keepAdvice,
-		"Or discard your branch's edit, if it is obsolete:  " + confirmed.FormatCommand(),
-	}, "\n")
+		advice.NewRemedy("Or discard your branch's edit, if it is obsolete", confirmed.BuildCommand()))
 	return &result
 }
 
@@ -175,21 +174,22 @@ func describeDelete(filePath string, link *api.Link) string {
 func refuseBehind(
 	behind []*api.Refusal, files []api.CarriedFile, firstLine string, link *api.Link, command commandline.LockOptions,
 ) *api.Refusal {
-	lines := append([]string{firstLine, explain.DescribeLink(link)}, explain.DescribeAddedFiles(link)...)
+	lines := append(advice.Message{firstLine, explain.DescribeLink(link)}, explain.DescribeAddedFiles(link))
 	all, retractable := groupPlannedFiles(files)
 	if len(files) > 1 {
-		lines = append(lines, all.Describe("Your branch lacks:")...)
+		lines = append(lines, all.Describe("Your branch lacks:"))
 	}
-	lines = append(lines, "Take it, which publishes nothing until you submit:  "+command.FormatCommand())
+	lines = append(lines, advice.NewRemedy("Take it, which publishes nothing until you submit", command.BuildCommand()))
 	if len(link.Added) > 0 {
 		command.Paths = slices.Concat(command.Paths, link.Added)
-		lines = append(lines, "Or take it with the added files, if one replaces it:  "+command.FormatCommand())
+		lines = append(lines, advice.NewRemedy("Or take it with the added files, if one replaces it", command.BuildCommand()))
 	}
 	if len(retractable) > 0 {
 		lines = append(lines, "Or keep your branch's version, and have the other retracted. It stays recoverable.")
 	}
 	refusal := *behind[0]
-	refusal.Message, refusal.Files = strings.Join(append(lines, retractable.ListRetractCommands()...), "\n"), behind
+	refusal.Files = behind
+	advice.SetMessage(&refusal, lines, retractable.ListRetractCommands())
 	return &refusal
 }
 
@@ -207,7 +207,7 @@ func (p carryPlan) explainConflict(err error) error {
 	if len(paths) == 0 {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"Your unpushed change to "+refusal.SummarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
-		"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
+		advice.NewRemedy("Save your version, then try again", advice.Run("git causal rescue", paths...)))
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
@@ -83,7 +84,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	options.Sync = options.Sync || options.Wait || options.Take || options.Related != ""
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
 	if options.Sync || l.repo.Branch == "" {
-		if err := branches.RequireBranch(ctx, l.repo, options.FormatCommand()); err != nil {
+		if err := branches.RequireBranch(ctx, l.repo, options.BuildCommand()); err != nil {
 			return result, err
 		}
 	}
@@ -206,7 +207,7 @@ func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api
 			return request, err
 		}
 		if matchCount == 0 && isFirstExpansion {
-			return request, refusal.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
+			return request, advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
 		}
 	}
 	return request, nil
@@ -374,7 +375,7 @@ func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter n
 			notice.NotifyInfo(reporter, "The latest edit moved or deleted "+explain.FormatName(absentPath)+".")
 		case pushed.Mode == 0 && committed.Mode == 0:
 			notice.NotifyInfo(reporter, explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
-				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))
+				advice.NewRemedy("If you meant another file", advice.Run("git causal unlock", absentPath)))
 		case strings.Contains(committed.Path, "/") && committed.Mode != 0:
 			omitted = append(omitted, committed.Path)
 		}
@@ -389,7 +390,7 @@ func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter n
 	omitted = slices.DeleteFunc(omitted, func(filePath string) bool { return cone.HasDirectory(path.Dir(filePath)) })
 	if len(omitted) > 0 {
 		notice.NotifyInfo(reporter, explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
-			"Get it:  git causal download "+explain.QuotePaths(repo.GetRelativePath(path.Dir(omitted[0]))))
+			advice.NewRemedy("Get it", advice.Run("git causal download", repo.GetRelativePath(path.Dir(omitted[0])))))
 	}
 	return nil
 }

@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
-	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/linksource"
@@ -33,29 +32,9 @@ func (l *Locker) finishRefusedLock(ctx context.Context, job *lockJob, err error)
 	}
 	err = l.explainRefusedLock(ctx, job, err)
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal && refusal.Path != "" {
-		refusal.Message = addChoicesToAdvice(job.options, refusal.Message)
+		advice.ReplaceCommands(refusal, job.options.AddChoices)
 	}
 	return err
-}
-
-// lockAdvicePattern matches a line that advises a lock command, up to its first path.
-var lockAdvicePattern = regexp.MustCompile(`(?m)^[^:\n]*:  git causal lock (--[\w-]+ )*`)
-
-// addChoicesToAdvice adds Take, Move and Related to each lock command that message advises. The server
-// writes those without the user's options, so each would ask for the choice that it lacks.
-func addChoicesToAdvice(o commandline.LockOptions, message string) string {
-	return lockAdvicePattern.ReplaceAllStringFunc(message, func(advice string) string {
-		if o.Take && !strings.Contains(advice, "--take ") {
-			advice = strings.Replace(advice, "--sync ", "", 1) + "--take "
-		}
-		if o.Move && !strings.Contains(advice, "--move ") {
-			advice += "--move "
-		}
-		if !strings.Contains(advice, "-related ") {
-			advice += o.Related.FormatFlag()
-		}
-		return advice
-	})
 }
 
 // explainRefusedLock replaces a refusal whose command would not cure it.
@@ -72,14 +51,14 @@ func (l *Locker) explainRefusedLock(ctx context.Context, job *lockJob, err error
 		if refusal := l.explainBehind(ctx, job); refusal != nil {
 			return refusal
 		}
-		return refusal.AddCommonCure(err, "Take them all:  "+job.options.FormatCommand())
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Take them all", job.options.BuildCommand()))
 	}
 	if lockset.IsRefusedAsHeldElsewhere(l.server, err) {
-		return refusal.AddCommonCure(err, lockset.FormatMoveRemedy(arguments))
+		return refusal.AddCommonRemedy(err, lockset.NewMoveRemedy(arguments))
 	}
 	if refusal.IsRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
 		shortenRefusal(err)
-		return refusal.AddCommonCure(err, "Wait for them all:  "+job.options.FormatWaitCommand())
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Wait for them all", job.options.BuildWaitCommand()))
 	}
 	return err
 }
@@ -100,7 +79,7 @@ func shortenRefusal(err error) {
 		lines = append(lines, "  "+firstLine)
 	}
 	lines = append(lines, fmt.Sprintf("  and %d more", len(refusal.Files)-linksource.MaxListedSources))
-	refusal.Message = strings.Join(lines, "\n")
+	advice.SetMessage(refusal, lines)
 }
 
 // explainBehind says what a sync of job.behind would run into or take. It returns
@@ -142,7 +121,7 @@ func (l *Locker) refuseOfflineLock(ctx context.Context, job *lockJob, cause erro
 	if err != nil {
 		return err
 	}
-	lines := []string{"Nothing was locked: only the server grants locks.", "  " + cause.Error(), filestate.NewFreshness(view.UpdatedAt, true).Describe()}
+	lines := advice.Message{"Nothing was locked: only the server grants locks.", "  " + cause.Error(), filestate.NewFreshness(view.UpdatedAt, true).Describe()}
 	for _, path := range job.request.Paths {
 		if lock, isLocked := view.Locks[filekey.FromPath(path)]; isLocked && len(lines) < 3+explain.MaxListedFiles {
 			lines = append(lines, fmt.Sprintf("  %s was locked by %s.", explain.FormatName(lock.Path), lock.Owner.Name))
@@ -150,7 +129,7 @@ func (l *Locker) refuseOfflineLock(ctx context.Context, job *lockJob, cause erro
 	}
 	lines = append(lines, "Run the command again once you are connected.")
 	if slices.ContainsFunc(job.request.Paths, func(path string) bool { return snapshot.IsReadOnly(l.repo, path) }) {
-		lines = append(lines, "Or edit without a lock, and risk a conflict:  git causal edit "+explain.QuotePaths(job.options.Paths...))
+		lines = append(lines, advice.NewRemedy("Or edit without a lock, and risk a conflict", advice.Run("git causal edit", job.options.Paths...)))
 	}
-	return refusal.Refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines...)
+	return advice.Refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines)
 }

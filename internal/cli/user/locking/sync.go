@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/carry"
@@ -181,8 +182,8 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return explainBlockedSync(ctx, l.repo, plan.explainConflict(err), job.options)
 	}
-	notice.NotifyInfo(l.reporter, plan.describeTaken(local.Files, !job.options.IsForRestore)...)
-	notice.NotifyInfo(l.reporter, plan.describeMergeableReferences()...)
+	notice.NotifyInfo(l.reporter, plan.describeTaken(local.Files, !job.options.IsForRestore))
+	notice.NotifyInfo(l.reporter, plan.describeMergeableReferences())
 	if !isFirstSync {
 		return nil // The user has not seen the carry that this sync replaced.
 	}
@@ -300,9 +301,9 @@ func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, serve
 	if len(paths) == 0 {
 		return nil
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"Your unpushed merge discards a newer edit of "+refusal.DescribePaths(paths)+". Nothing was changed.",
-		"Correct the merge, and lock again:  git causal merge && "+job.options.FormatCommand())
+		advice.NewRemedy("Correct the merge, and lock again", advice.Run("git causal merge"), job.options.BuildCommand()))
 }
 
 // refuseSupersededVersions returns a *checkout.BlockedError for each uncommitted version of an older link, if the
@@ -343,7 +344,7 @@ func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) e
 	if len(refusals) == 0 {
 		return nil
 	}
-	return refusal.AddCommonCure(explain.CombineFiles(refusals, consequence), "Save them all:  git causal rescue")
+	return refusal.AddCommonRemedy(explain.CombineFiles(refusals, consequence), advice.NewRemedy("Save them all", advice.Run("git causal rescue")))
 }
 
 // applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
@@ -410,20 +411,18 @@ func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error
 		if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 			return err
 		}
-		pathspecs := explain.QuotePathspecs(blocked.Paths...)
-		return refusal.Refuse(refusal.CodeLocalEdits,
+		return advice.Refuse(refusal.CodeLocalEdits,
 			"The latest edit also changes "+refusal.DescribePaths(blocked.Paths)+", which you are editing. Nothing was changed.",
-			"Commit them, so that they can be merged:  git add --force -- "+pathspecs+
-				` && git commit -m "Describe the change" -- `+pathspecs+" && "+options.FormatCommand())
+			advice.NewRemedy("Commit them, so that they can be merged", advice.Run("git add --force --").WithPathspecs(blocked.Paths...),
+				advice.Run("git commit -m", advice.ExampleMessage).With("--").WithPathspecs(blocked.Paths...), options.BuildCommand()))
 	}
 	sidecars, err := listDeletedSidecars(ctx, repo, blocked.Paths)
 	if err != nil {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"You have deleted "+refusal.DescribePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
-		"Take that edit first, and then delete it again:  git restore -- "+
-			explain.QuotePathspecs(slices.Concat(blocked.Paths, sidecars)...)+" && "+options.FormatCommand())
+		advice.NewRemedy("Take that edit first, and then delete it again", advice.Run("git restore --").WithPathspecs(slices.Concat(blocked.Paths, sidecars)...), options.BuildCommand()))
 }
 
 // listDeletedSidecars returns the committed sidecars of owners that are not on disk, and not themselves in owners.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -39,7 +40,7 @@ func reportDroppedCarries(repo *gitrepo.Repository, reporter notice.Reporter, lo
 			dropped = append(dropped, file)
 		}
 	}
-	notice.NotifyInfo(reporter, linksource.DescribeDropped(dropped)...)
+	notice.NotifyInfo(reporter, linksource.DescribeDropped(dropped))
 	return nil
 }
 
@@ -74,8 +75,8 @@ func (l *Locker) reportKeptVersions(ctx context.Context, job *lockJob) error {
 		return err
 	}
 	paths := sliceutil.MapSlice(republished, func(file filestate.TakenFile) string { return file.Path })
-	notice.NotifyInfo(l.reporter, append(filestate.DescribeTaken(republished),
-		"Save your version and take the latest edit:  git causal rescue "+explain.QuotePaths(paths...)+" && "+job.options.FormatCommand())...)
+	notice.NotifyInfo(l.reporter, append(advice.Message{filestate.DescribeTaken(republished)},
+		advice.NewRemedy("Save your version and take the latest edit", advice.Run("git causal rescue", paths...), job.options.BuildCommand())))
 	return nil
 }
 

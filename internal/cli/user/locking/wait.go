@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
@@ -87,10 +88,10 @@ func followHead(ctx context.Context, repo *gitrepo.Repository, options commandli
 	}
 	defer current.Close()
 	if current.Branch != repo.Branch {
-		return refusal.Refuse(refusal.CodeUsage, "The working copy left branch "+explain.FormatName(repo.Branch)+" during the wait. Nothing was locked.",
-			"Lock the files on the current branch:  "+options.FormatCommand())
+		return advice.Refuse(refusal.CodeUsage, "The working copy left branch "+explain.FormatName(repo.Branch)+" during the wait. Nothing was locked.",
+			advice.NewRemedy("Lock the files on the current branch", options.BuildCommand()))
 	}
-	if err := branches.RequireBranch(ctx, repo, options.FormatCommand()); err != nil || current.Head == repo.Head {
+	if err := branches.RequireBranch(ctx, repo, options.BuildCommand()); err != nil || current.Head == repo.Head {
 		return err
 	}
 	repo.Head = current.Head

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/git/gitcli"
@@ -37,13 +36,13 @@ func (r *Reconciler) reportLocksLostInRestore(lost map[string]api.Lock) {
 		paths = append(paths, r.repo.GetRelativePath(lock.Path))
 	}
 	slices.Sort(paths)
-	lines := []string{
+	lines := advice.Message{
 		fmt.Sprintf("The server was restored to an earlier state. Locks of yours that it does not have: %d", len(paths)),
 	}
 	if len(paths) <= connection.MaxListedLocks {
-		lines = append(lines, "Take them again:  git causal lock "+explain.QuotePaths(paths...))
+		lines = append(lines, advice.NewRemedy("Take them again", advice.Run("git causal lock", paths...)))
 	} else {
-		lines = append(lines, "See which of your changes need a lock again:  git causal status")
+		lines = append(lines, advice.NewRemedy("See which of your changes need a lock again", advice.Run("git causal status")))
 	}
-	r.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: strings.Join(lines, "\n")})
+	r.reporter.Notify(notice.New(notice.KindMissing, "", lines))
 }

@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -159,7 +160,7 @@ func (r *Reconciler) ReportConflicts(ctx context.Context) error {
 	files, err := r.checker.AssessChanges(ctx)
 	for _, file := range files {
 		if file.IsUnpushableEdit() {
-			r.reporter.Notify(notice.Notice{Kind: notice.KindConflict, Path: file.Path, Message: file.RefuseUnpushableEdit().Message})
+			r.reporter.Notify(notice.New(notice.KindConflict, file.Path, advice.GetMessage(file.RefuseUnpushableEdit())))
 		}
 	}
 	return err

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockset"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -56,7 +56,7 @@ func SendLockRequest(ctx context.Context, server *connection.Connection, store *
 func requestVerifiedGrant(ctx context.Context, server *connection.Connection, request api.LockRequest) ([]api.Lock, error) {
 	locks, err := server.Lock(ctx, request)
 	if err == nil && !isGrantOf(locks, request, server.GetUser()) {
-		return nil, refusal.Refuse(api.CodeOutcomeUnknown,
+		return nil, advice.Refuse(api.CodeOutcomeUnknown,
 			"The reply from "+server.GetReplicaURL()+" is not a grant of these files to you, so do not edit them.",
 			"Ask an admin whether a proxy changes or caches the requests to that server.")
 	}

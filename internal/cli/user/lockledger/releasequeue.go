@@ -79,7 +79,7 @@ func (r *Reconciler) findEditsSinceUnlock(ctx context.Context, ledger localstate
 	}
 	for _, lock := range locks {
 		queued := ledger.Releasing[lock.ID]
-		isEdited := slices.ContainsFunc(lockset.ListLockedPaths(lock), func(path string) bool { return current.GetCure(path) != "" })
+		isEdited := slices.ContainsFunc(lockset.ListLockedPaths(lock), func(path string) bool { return current.GetRemedy(path) != nil })
 		hasNewEdit := queued.IgnoredContent != "" && queued.IgnoredContent != contents[lock.ID] && isEdited
 		if queued.IgnoresEdits && !hasNewEdit {
 			delete(edits, lock.ID)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/notice"
@@ -26,10 +27,9 @@ func reportReplacements(repo *gitrepo.Repository, reporter notice.Reporter, repl
 		if replacement.FileCount > 1 {
 			files = fmt.Sprintf("%d files, such as %s,", replacement.FileCount, files)
 		}
-		reporter.Notify(notice.Notice{Kind: notice.KindReplaced, Path: path, Message: fmt.Sprintf(
-			"%s has replaced your unlanded edit of %s from branch %s, in merge %.12s on branch %s. Your commits are unchanged.\n"+
-				"List the versions:  git causal log %s",
-			replacement.ReplacedBy, files, replacement.SourceBranch, replacement.Revision, replacement.Branch,
-			explain.QuotePaths(repo.GetRelativePath(path)))})
+		reporter.Notify(notice.New(notice.KindReplaced, path,
+			fmt.Sprintf("%s has replaced your unlanded edit of %s from branch %s, in merge %.12s on branch %s. Your commits are unchanged.",
+				replacement.ReplacedBy, files, replacement.SourceBranch, replacement.Revision, replacement.Branch),
+			advice.NewRemedy("List the versions", advice.Run("git causal log", repo.GetRelativePath(path)))))
 	}
 }

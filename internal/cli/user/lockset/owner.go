@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
@@ -64,9 +64,9 @@ func IsRefusedAsHeldElsewhere(server *connection.Connection, err error) bool {
 	return slices.ContainsFunc(files, func(file *api.Refusal) bool { return IsHeldElsewhere(server, file.Lock) })
 }
 
-// FormatMoveRemedy is the advice for locks that another working copy of the user holds.
-func FormatMoveRemedy(paths []string) string {
-	return "If none is edited there, move them all here:  git causal lock --move " + explain.QuotePaths(paths...)
+// NewMoveRemedy is the advice for locks that another working copy of the user holds.
+func NewMoveRemedy(paths []string) api.Remedy {
+	return advice.NewRemedy("If none is edited there, move them all here", advice.Run("git causal lock --move", paths...))
 }
 
 // IsConnectedBranch reports whether the local branch name is the server's branch of that name. It is if that one is

@@ -11,9 +11,8 @@ import (
 	"slices"
 	"strings"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -107,15 +106,16 @@ func (d *Detector) ReportMissingWork(ctx context.Context) {
 // NotifyMissingWork reports missing, or else the lost entries of the push record.
 func (d *Detector) NotifyMissingWork(missing []MissingWork) {
 	if len(missing) > 0 {
-		d.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: DescribeMissingWork(missing)})
+		d.reporter.Notify(notice.New(notice.KindMissing, "", DescribeMissingWork(missing)))
 		return
 	}
 	if epoch := d.server.Remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
 		return
 	}
 	if record, _ := d.store.ReadPushRecord(); record.CountLostManualSteps() > 0 { // Resend reports a corrupt record.
-		d.reporter.Notify(notice.Notice{Kind: notice.KindMissing, Message: fmt.Sprintf("The server was restored to an earlier state. "+
-			"Your tags, forced pushes, deletions and retracts that it lost: %d\nList their commands:  git causal resend", record.CountLostManualSteps())})
+		d.reporter.Notify(notice.New(notice.KindMissing, "",
+			fmt.Sprintf("The server was restored to an earlier state. Your tags, forced pushes, deletions and retracts that it lost: %d", record.CountLostManualSteps()),
+			advice.NewRemedy("List their commands", advice.Run("git causal resend"))))
 	}
 }
 
@@ -132,9 +132,9 @@ func (d *Detector) RefuseLostScope(ctx context.Context, branch api.Branch) error
 	if err := d.RefuseMissingWork(ctx); err != nil || !last.IsSettled || last.NewTip.IsZero() {
 		return err
 	}
-	return refusal.Refuse(api.CodeAmbiguousScope,
+	return advice.Refuse(api.CodeAmbiguousScope,
 		"Branch "+explain.FormatName(branch.Name)+" was in scope "+explain.FormatName(last.Scope)+" before the server lost it. Nothing was pushed.",
-		"Create it there again:  "+shellescape.QuoteCommand([]string{"git", "push", "-u", "-o", "scope=" + last.Scope, d.repo.Remote, branch.Name}))
+		advice.NewRemedy("Create it there again", advice.Script{{"git", "push", "-u", "-o", "scope=" + last.Scope, d.repo.Remote, branch.Name}}))
 }
 
 // RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused
@@ -157,7 +157,7 @@ func (d *Detector) RefuseMissingWork(ctx context.Context) error {
 		return nil
 	}
 	d.server.HasCheckedMissingWork = true
-	return refusal.Refuse(refusal.CodeLocalEdits, DescribeMissingWork(missing))
+	return advice.Refuse(refusal.CodeLocalEdits, DescribeMissingWork(missing))
 }
 
 // FindMissingWork compares the kept refs, and after a restore the remote-tracking refs, with
@@ -260,8 +260,8 @@ func (d *Detector) ArchiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID
 }
 
 // DescribeMissingWork says why the server lacks missing, and how to send it again.
-func DescribeMissingWork(missing []MissingWork) string {
-	var lines []string
+func DescribeMissingWork(missing []MissingWork) advice.Message {
+	var lines advice.Message
 	if slices.ContainsFunc(missing, func(work MissingWork) bool { return work.Kind == history.KeptLost }) {
 		lines = append(lines, "The server was restored to an earlier state, and lost the commits that were pushed after it.")
 	}
@@ -270,15 +270,12 @@ func DescribeMissingWork(missing []MissingWork) string {
 			"It arrives by itself only if its replica reconnects with its disk.")
 	}
 	for _, work := range missing[:min(len(missing), lockledger.MaxListedBranches)] {
-		lines = append(lines, work.describe()...)
+		lines = append(lines, work.describe())
 	}
 	if len(missing) > lockledger.MaxListedBranches {
 		lines = append(lines, fmt.Sprintf("Other branches with missing commits: %d", len(missing)-lockledger.MaxListedBranches))
 	}
-	return strings.Join(
-		append(lines, "This clone keeps them. Send yours again and update your branches:  git causal resend"),
-		"\n",
-	)
+	return append(lines, advice.NewRemedy("This clone keeps them. Send yours again and update your branches", advice.Run("git causal resend")))
 }
 
 func (w *MissingWork) describe() []string {

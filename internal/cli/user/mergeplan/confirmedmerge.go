@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
@@ -44,7 +45,7 @@ func MarkConfirmedDiscards(ctx context.Context, repo *gitrepo.Repository, store 
 	for index := range files {
 		if file := &files[index]; file.DiscardsEdit {
 			file.Problem = "You chose to discard that edit in your merge."
-			file.NextCommand = "git causal submit --overwrite"
+			file.NextCommand = advice.Run("git causal submit --overwrite")
 		}
 	}
 	return nil

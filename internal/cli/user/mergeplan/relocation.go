@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -37,8 +38,8 @@ func CheckRelocations(ctx context.Context, repo *gitrepo.Repository, local, tip 
 	if len(relocations) == 0 {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeMergeConflict, describeRelocations(relocations)+" Nothing was changed.",
-		"Merge them, which shows how to resolve each conflict:  git causal merge")
+	return advice.Refuse(refusal.CodeMergeConflict, describeRelocations(relocations)+" Nothing was changed.",
+		advice.NewRemedy("Merge them, which shows how to resolve each conflict", advice.Run("git causal merge")))
 }
 
 func describeRelocations(relocations []rewrite.Relocation) string {
@@ -47,9 +48,9 @@ func describeRelocations(relocations []rewrite.Relocation) string {
 }
 
 // RefuseRelocations describes an unfinished merge. conflicts includes the paths of relocations, and commitCommand finishes it.
-func RefuseRelocations(relocations []rewrite.Relocation, conflicts []string, commitCommand string) error {
+func RefuseRelocations(relocations []rewrite.Relocation, conflicts []string, commitCommand advice.Script) error {
 	const maxListedCount = 10
-	lines := []string{describeRelocations(relocations)}
+	lines := advice.Message{describeRelocations(relocations)}
 	for _, relocation := range relocations[:min(len(relocations), maxListedCount)] {
 		if relocation.Destination != "" {
 			lines = append(lines, fmt.Sprintf("  %s may belong at %s", explain.FormatName(relocation.Path), explain.FormatName(relocation.Destination)))
@@ -59,6 +60,6 @@ func RefuseRelocations(relocations []rewrite.Relocation, conflicts []string, com
 	if others := slices.DeleteFunc(slices.Clone(conflicts), isRelocated); len(others) > 0 {
 		lines = append(lines, "These text files have conflicts too, which you resolve in a text editor: "+explain.FormatList(others))
 	}
-	return refusal.Refuse(refusal.CodeMergeConflict, append(lines,
-		"Finish the merge, then move each file that belongs in the new directory before you submit:  "+commitCommand)...)
+	return advice.Refuse(refusal.CodeMergeConflict, append(lines,
+		advice.NewRemedy("Finish the merge, then move each file that belongs in the new directory before you submit", commitCommand)))
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/carry"
@@ -86,19 +87,15 @@ type MergeResult struct {
 	PathsByOutcome map[string][]string `json:"-"`
 	Locks          []api.Lock          `json:"locks"`
 	// NextCommand publishes the merge. It is empty if there is nothing to publish.
-	NextCommand string `json:"next_command"`
+	NextCommand advice.Script `json:"next_command"`
 }
 
 // Merge merges a branch of the server into the current one, without pushing. It
 // also corrects the unpushed merges that Git has already made.
 func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
 	name := m.repo.TrimBranchPrefix(cmp.Or(options.Source, m.repo.Branch))
-	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: submission.ReadRefusedSubmit(m.repo).FormatCommand()}
-	command := "git causal merge "
-	if options.Squash {
-		command += "--squash "
-	}
-	command += explain.QuotePaths(name)
+	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}}
+	command := advice.Run("git causal merge").WithFlag("--squash", options.Squash).With("", name)
 	if err := branches.RequireBranch(ctx, m.repo, command); err != nil {
 		return result, err
 	}
@@ -118,7 +115,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 		return result, err
 	}
 	if err := RefuseConflicts(job.Plan, options, command); err != nil {
-		notice.NotifyInfo(m.reporter, foreignHeads.Describe("Your choice keeps or replaces work from another branch:")...)
+		notice.NotifyInfo(m.reporter, foreignHeads.Describe("Your choice keeps or replaces work from another branch:"))
 		return result, err
 	}
 	hasForeignHead := pathspec.MatchFiles(slices.Concat(slices.Collect(maps.Values(foreignHeads))...))
@@ -135,9 +132,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 		}
 		result.PathsByOutcome[outcome] = append(result.PathsByOutcome[outcome], path)
 	}
-	if job.Plan.IsOverwrite() {
-		result.NextCommand += " --overwrite"
-	}
+	result.NextCommand = submission.ReadRefusedSubmit(m.repo).BuildCommand().WithFlag("--overwrite", job.Plan.IsOverwrite())
 	if !job.Theirs.IsZero() && name != m.repo.Branch {
 		if err := submission.RecordChosenMerge(m.repo, m.store, job.Theirs); err != nil {
 			return result, err
@@ -146,7 +141,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 	previousHead := m.repo.Head
 	err = m.applyMerge(ctx, job, &result)
 	if err == nil || api.GetCode(err) == refusal.CodeMergeConflict {
-		notice.NotifyInfo(m.reporter, foreignHeads.Describe("This merge replaces work from another branch:")...)
+		notice.NotifyInfo(m.reporter, foreignHeads.Describe("This merge replaces work from another branch:"))
 	}
 	if job.carries != nil && m.repo.Head != previousHead {
 		err = cmp.Or(err, m.manager.UpdatePrivateBranch(ctx, *job.carries, job.ours))
@@ -155,12 +150,12 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 		err = mergeplan.RecordConfirmedMerge(ctx, m.repo, m.store)
 	}
 	if (result.Revision == "" || name == m.repo.Branch) && m.repo.Head == m.repo.BaseRevision {
-		result.NextCommand = ""
+		result.NextCommand = nil
 	}
 	if err == nil && result.Revision == "" && options.Source == "" && !job.Plan.IsOverwrite() {
 		err = m.planner.RefuseUnsubmittableBranch(ctx, job.Scope)
 	}
-	return result, explainBlockedMerge(ctx, m.repo, err, command+formatChoices(options.Ours, options.Theirs))
+	return result, explainBlockedMerge(ctx, m.repo, err, addChoices(command, options.Ours, options.Theirs))
 }
 
 // mergeJob is the state of one merge command.
@@ -180,12 +175,12 @@ type mergeJob struct {
 }
 
 // RefuseConflicts returns nil if the plan leaves the user nothing to decide.
-func RefuseConflicts(plan mergeplan.MergePlan, options MergeOptions, command string) error {
+func RefuseConflicts(plan mergeplan.MergePlan, options MergeOptions, command advice.Script) error {
 	if paths := plan.StalePaths; len(paths) > 0 {
-		return refusal.Refuse(refusal.CodeMergeConflict,
+		return advice.Refuse(refusal.CodeMergeConflict,
 			"Your unpushed change to "+refusal.SummarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
-			"Save your version to a branch of its own, then merge:  git causal rescue "+explain.QuotePaths(paths...)+
-				" && "+command+formatChoices(options.Ours, options.Theirs))
+			advice.NewRemedy("Save your version to a branch of its own, then merge",
+				advice.Run("git causal rescue", paths...), addChoices(command, options.Ours, options.Theirs)))
 	}
 	paths := plan.UndecidedPaths
 	if len(paths) == 0 {
@@ -193,30 +188,29 @@ func RefuseConflicts(plan mergeplan.MergePlan, options MergeOptions, command str
 	}
 	ours, theirs := slices.Concat(options.Ours, paths), slices.Concat(options.Theirs, paths)
 	summary := refusal.SummarizePaths(paths)
-	return refusal.Refuse(
+	return advice.Refuse(
 		refusal.CodeMergeConflict,
 		"The branches have conflicting versions of "+summary+", which cannot be merged. Nothing was changed.",
-		"Keep this branch's version:  "+command+formatChoices(ours, options.Theirs),
-		"Or take the other one:       "+command+formatChoices(options.Ours, theirs),
+		advice.NewRemedy("Keep this branch's version", addChoices(command, ours, options.Theirs)),
+		advice.NewRemedy("Or take the other one", addChoices(command, options.Ours, theirs)),
 	)
 }
 
-func formatChoices(ours, theirs []string) string {
-	var text strings.Builder
+func addChoices(command advice.Script, ours, theirs []string) advice.Script {
 	for _, path := range ours {
-		text.WriteString(" --ours " + explain.QuotePaths(path))
+		command = command.With("--ours", path)
 	}
 	for _, path := range theirs {
-		text.WriteString(" --theirs " + explain.QuotePaths(path))
+		command = command.With("--theirs", path)
 	}
-	return text.String()
+	return command
 }
 
 // PrepareMerge fetches the source.
 func (m *Merger) PrepareMerge(ctx context.Context, name string, options MergeOptions) (mergeJob, error) {
 	job := mergeJob{MergeContext: mergeplan.MergeContext{SourceBranch: name, IsSquash: options.Squash}}
 	if options.Squash && name == m.repo.Branch {
-		return job, refusal.Refuse(refusal.CodeUsage, "--squash needs another branch than the current one.")
+		return job, advice.Refuse(refusal.CodeUsage, "--squash needs another branch than the current one.")
 	}
 	ours, err := selection.ParseUniqueSelectors(m.repo, options.Ours)
 	if err != nil {
@@ -249,8 +243,8 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options MergeOpt
 	}
 	merges, err := history.ListUnpushedMerges(ctx, m.repo, m.repo.Head)
 	if err == nil && len(merges) == 0 {
-		err = refusal.Refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
-			"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))
+		err = advice.Refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
+			advice.NewRemedy("If it is yours, push it first", advice.Run("git push origin", name)))
 	}
 	return job, err
 }
@@ -417,22 +411,20 @@ func (m *Merger) applyMerge(ctx context.Context, job mergeJob, result *MergeResu
 	if err := lockledger.RecordMergeLocks(m.repo, result.Locks, ledger.Held); err != nil {
 		return err
 	}
-	commit := "git commit --no-edit "
-	if job.IsSquash {
-		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
-	}
+	// The resolution can leave a squash with only its trailers.
+	commit := advice.Run("git commit --no-edit").WithFlag("--allow-empty", job.IsSquash)
 	if snapshot.IsSparse(m.repo) { // "git commit" stages no file outside the cone, and "git add" no delete there.
-		paths := explain.QuotePaths(sliceutil.MapSlice(textConflicts, m.repo.GetRelativePath)...)
-		commit = "git update-index --add --remove --ignore-skip-worktree-entries -- " + paths + " && " + strings.TrimSpace(commit)
+		paths := sliceutil.MapSlice(textConflicts, m.repo.GetRelativePath)
+		commit = advice.Run("git update-index --add --remove --ignore-skip-worktree-entries --", paths...).Then(commit)
 	} else {
-		commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
+		commit = commit.With("--include --").WithPathspecs(textConflicts...)
 	}
 	if len(job.relocations) > 0 {
 		return mergeplan.RefuseRelocations(job.relocations, textConflicts, commit)
 	}
-	return refusal.Refuse(refusal.CodeMergeConflict,
+	return advice.Refuse(refusal.CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),
-		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
+		advice.NewRemedy("Resolve them in a text editor, then finish", commit, result.NextCommand))
 }
 
 // explainMergeLockRefusal advises a rescue if cause refuses the lock of a file whose unpushed edit lacks the head.
@@ -505,7 +497,7 @@ func (m *Merger) lockAbsentPaths(ctx context.Context, request api.LockRequest) (
 }
 
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.
-func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause error, command string) error {
+func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause error, command advice.Script) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](cause)
 	if !isBlocked {
 		return refusal.ExplainError(cause)
@@ -523,8 +515,8 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 		return !isUnmerged || !conflict.Ours.IsAbsent() || repo.IsOnDisk(path)
 	})
 	if len(deletedConflicts) > 0 {
-		return refusal.Refuse(refusal.CodeLocalEdits, "The conflict of the deleted "+refusal.SummarizePaths(deletedConflicts)+" is not marked as resolved. Nothing was changed.",
-			"Mark it and merge again:  git add -- "+explain.QuotePathspecs(deletedConflicts...)+" && "+command)
+		return advice.Refuse(refusal.CodeLocalEdits, "The conflict of the deleted "+refusal.SummarizePaths(deletedConflicts)+" is not marked as resolved. Nothing was changed.",
+			advice.NewRemedy("Mark it and merge again", advice.Run("git add --").WithPathspecs(deletedConflicts...), command))
 	}
 	selected := changeset.LocalFiles{}
 	for _, path := range blocked.Paths {
@@ -534,15 +526,15 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 		return err
 	}
 	paths := selected.ListPaths()
-	command = `git commit -m "Describe the change" -- ` + explain.QuotePathspecs(paths...) + " && " + command
+	command = advice.Run("git commit -m", advice.ExampleMessage).With("--").WithPathspecs(paths...).Then(command)
 	// "git add" fails for a path whose delete is already staged.
 	paths = slices.DeleteFunc(paths, func(path string) bool { return !repo.IsOnDisk(path) })
 	if len(paths) > 0 {
-		command = "git add --force -- " + explain.QuotePathspecs(paths...) + " && " + command
+		command = advice.Run("git add --force --").WithPathspecs(paths...).Then(command)
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"The merge would overwrite your uncommitted changes to "+refusal.SummarizePaths(blocked.Paths)+". Nothing was changed.",
-		"Commit them and merge again:  "+command)
+		advice.NewRemedy("Commit them and merge again", command))
 }
 
 func describeMergeOutcome(ours, merged gitrepo.File) string {

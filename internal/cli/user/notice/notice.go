@@ -4,6 +4,9 @@ package notice
 import (
 	"io"
 	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
 // Reporter receives what a command has to say before it ends. Its methods may be
@@ -44,11 +47,19 @@ type Notice struct {
 	Kind    Kind   `json:"kind"`
 	Path    string `json:"path,omitempty"`
 	Message string `json:"message"`
+	// Remedies are the commands that Message names.
+	Remedies []api.Remedy `json:"remedies,omitempty"`
 }
 
-// NotifyInfo reports lines as one notice, unless they are empty.
-func NotifyInfo(reporter Reporter, lines ...string) {
-	if message := strings.Join(lines, "\n"); message != "" {
-		reporter.Notify(Notice{Kind: KindInfo, Message: message})
+// New returns a notice whose message has parts, as in an advice.Message. path is empty unless it is about one file.
+func New(kind Kind, path string, parts ...any) Notice {
+	lines, remedies := advice.Message(parts).Render()
+	return Notice{Kind: kind, Path: path, Message: strings.Join(lines, "\n"), Remedies: remedies}
+}
+
+// NotifyInfo reports parts as one notice, unless they have no text.
+func NotifyInfo(reporter Reporter, parts ...any) {
+	if notice := New(KindInfo, "", parts...); notice.Message != "" {
+		reporter.Notify(notice)
 	}
 }

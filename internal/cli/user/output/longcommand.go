@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
@@ -112,8 +112,9 @@ func ExpandArguments(arguments []string) ([]string, error) {
 		directory, _ := getArgumentsDirectory()
 		content, _ := os.ReadFile(filepath.Join(directory, match[1]))
 		if hashArguments(string(content)) != match[1] {
-			return nil, api.Refusef(refusal.CodeUsage, "%s stands for files that an earlier message listed, "+
-				"and this computer does not have that list.\nGet a new command:  git causal status", argument)
+			return nil, advice.Refuse(refusal.CodeUsage,
+				argument+" stands for files that an earlier message listed, and this computer does not have that list.",
+				advice.NewRemedy("Get a new command", advice.Run("git causal status")))
 		}
 		for _, word := range wordPattern.FindAllString(string(content), -1) {
 			expanded = append(expanded, quotedPattern.ReplaceAllString(word, "$1$2"))

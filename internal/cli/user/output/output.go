@@ -22,6 +22,7 @@ import (
 	"golang.org/x/term"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/git/gitcli"
@@ -244,3 +245,8 @@ func (w *TextWriter) PrintLocks(label string, locks []api.Lock) {
 
 // MaxListedLocks is the number of locks above which they are counted by holder.
 const MaxListedLocks = 20
+
+// PrintRemedy writes the line of the remedy that runs scripts.
+func (w *TextWriter) PrintRemedy(description string, scripts ...advice.Script) {
+	w.Printf("%s", advice.FormatRemedy(advice.NewRemedy(description, scripts...)))
+}

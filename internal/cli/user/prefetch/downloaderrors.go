@@ -2,9 +2,9 @@ package prefetch
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/notice"
@@ -45,8 +45,8 @@ func ReportPlaceholders(ctx context.Context, repo *gitrepo.Repository, reporter 
 	placeholders, err := snapshot.ListPlaceholders(ctx, repo)
 	if len(placeholders) > 0 {
 		paths := slices.Sorted(slices.Values(sliceutil.MapSlice(placeholders, func(file lfsfiles.PointerFile) string { return file.Path })))
-		reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: fmt.Sprintf(
-			"These files are placeholders, because their content was not downloaded: %s\nGet it:  git causal download", refusal.SummarizePaths(paths))})
+		notice.NotifyInfo(reporter, "These files are placeholders, because their content was not downloaded: "+refusal.SummarizePaths(paths),
+			advice.NewRemedy("Get it", advice.Run("git causal download")))
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -24,7 +25,7 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 		return nil
 	}
 	if repo.GetOperationInProgress() != "" || checkout.IsCheckoutUnfinished(ctx, repo) {
-		return branches.RequireBranch(ctx, repo, "git causal download "+explain.QuotePaths(arguments...))
+		return branches.RequireBranch(ctx, repo, advice.Run("git causal download", arguments...))
 	}
 	selectors, err := selection.ParseSelectors(repo, arguments)
 	if err != nil {
@@ -33,7 +34,7 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 	var directories []string
 	for index, selector := range selectors {
 		if selector.Kind != pathspec.KindDirectory || selector.Path == "" {
-			return refusal.Refuse(refusal.CodeUsage, "The repository has no subdirectory "+explain.FormatName(arguments[index])+".")
+			return advice.Refuse(refusal.CodeUsage, "The repository has no subdirectory "+explain.FormatName(arguments[index])+".")
 		}
 		directories = append(directories, selector.Path)
 	}
@@ -48,6 +49,6 @@ func DownloadContents(ctx context.Context, repo *gitrepo.Repository, server *con
 	_, err := branches.NewTracker(repo, server, reporter).GetCache().Prefetch(ctx, fetchedTips)
 	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
 		notice.NotifyInfo(reporter, "The files of other branches were not downloaded: "+err.Error(),
-			"Before you work offline, run:  git causal download")
+			advice.NewRemedy("Before you work offline, run", advice.Run("git causal download")))
 	}
 }

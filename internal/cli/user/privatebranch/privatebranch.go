@@ -138,7 +138,7 @@ func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	if err != nil {
 		return err
 	}
-	notice.NotifyInfo(m.reporter, linksource.DescribeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] }))...)
+	notice.NotifyInfo(m.reporter, linksource.DescribeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] })))
 	return m.UpdatePrivateBranch(ctx, local, remaining)
 }
 

@@ -3,15 +3,13 @@ package push
 import (
 	"context"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/positions"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -70,8 +68,7 @@ func requireDeletedParent(ctx context.Context, repo *gitrepo.Repository, server 
 		return err
 	}
 	name := repo.Branch
-	return refusal.Refuse(api.CodeNoQuorum, "This office's server cannot tell the scope of "+explain.FormatName(name)+
+	return advice.Refuse(api.CodeNoQuorum, "This office's server cannot tell the scope of "+explain.FormatName(name)+
 		", because it has no branch "+explain.FormatName(parent)+". Submit again once it has reconnected.",
-		"If that branch was deleted, name the scope instead:  git push -o scope=NAME "+
-			shellescape.QuoteCommand([]string{"--set-upstream", repo.Remote, name}))
+		advice.NewRemedy("If that branch was deleted, name the scope instead", advice.Run("git push -o scope=NAME --set-upstream", repo.Remote, name)))
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
@@ -51,9 +52,9 @@ func refuseFailedUpload(cause error) *api.Refusal {
 		// Git LFS prints the refusal once for each batch.
 		const refusalLineCount = 3
 		lines := strings.Split(api.QuotaPrefix+detail, "\n")
-		return refusal.Refuse(api.CodeTooLarge, summary, strings.Join(lines[:min(len(lines), refusalLineCount)], "\n"))
+		return advice.Refuse(api.CodeTooLarge, summary, strings.Join(lines[:min(len(lines), refusalLineCount)], "\n"))
 	}
-	return refusal.Refuse(api.CodeUnavailable, summary, cause.Error(), "Run the command again to resume.")
+	return advice.Refuse(api.CodeUnavailable, summary, cause.Error(), "Run the command again to resume.")
 }
 
 // UploadObjects uploads the LFS objects that the next push, of commit, needs.
@@ -111,7 +112,7 @@ func (p *Pusher) pushToReplica(ctx context.Context, request gittransfer.PushRequ
 	p.server.UploadedCommit = oid.Zero // A repeated push may reach another replica.
 	result, err := pushUntilAdmitted(ctx, p.repo, p.reporter, request)
 	if err != nil {
-		return oid.Zero, cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseAbsentVersions(ctx, p.repo, p.server, request.Commit), refusal.Refuse(api.CodeOutcomeUnknown,
+		return oid.Zero, cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseAbsentVersions(ctx, p.repo, p.server, request.Commit), advice.Refuse(api.CodeOutcomeUnknown,
 			"The push did not finish, so it may or may not have arrived.", err.Error(), "Your work is unchanged, and it is safe to run the command again."))
 	}
 	if result.Reason != "" {
@@ -138,7 +139,7 @@ func (p *Pusher) pushToReplica(ctx context.Context, request gittransfer.PushRequ
 		}
 	}
 	p.recordAcceptedPush(ctx, request, result)
-	notice.NotifyInfo(p.reporter, notices...)
+	notice.NotifyInfo(p.reporter, notices)
 	return revision, nil
 }
 
@@ -167,7 +168,7 @@ func refuseReadOnlyUser(ctx context.Context, server *connection.Connection) *api
 	if account.IsAdmin || account.Roles[server.Remote.Repository] != api.RoleRead {
 		return nil
 	}
-	return refusal.Refuse(api.CodeForbidden, "Pushing needs the write role in repository "+server.Remote.Repository+", and "+account.Name+" has the read role.",
+	return advice.Refuse(api.CodeForbidden, "Pushing needs the write role in repository "+server.Remote.Repository+", and "+account.Name+" has the read role.",
 		"Your commits are kept. Ask an admin for the write role, then run the command again.")
 }
 
@@ -176,9 +177,9 @@ func refuseReadOnlyUser(ctx context.Context, server *connection.Connection) *api
 func parseRefusedPush(result gittransfer.PushResult) *api.Refusal {
 	code, text, hasCode := strings.Cut(result.Reason, ": ")
 	if !hasCode {
-		return refusal.Refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", commandline.RetryCure+commandline.SubmitOptions{}.FormatCommand())
+		return advice.Refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", commandline.SubmitOptions{}.NewRetryRemedy())
 	}
-	refusal := refusal.Refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+	refusal := advice.Refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
 	refusal.RetryAfterSeconds = api.ParseRetryAfterSeconds(text)
 	return refusal
 }
@@ -214,14 +215,14 @@ func (p *Pusher) PushToBranch(ctx context.Context, branch api.Branch, request gi
 // notice, because a failed exit status would tell a script that nothing was published. It returns an interrupt, and a
 // refusal, which has an exit status of its own.
 func ReportFailedUpdate(ctx context.Context, reporter notice.Reporter, revision string, err error) error {
-	const updateCure = "Once that is corrected, update it:  git causal merge"
+	remedy := advice.NewRemedy("Once that is corrected, update it", advice.Run("git causal merge"))
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil || api.GetCode(err) != "":
-		return fmt.Errorf("the push landed as %s, but the working copy was not updated: %w\n%s", revision, err, updateCure)
+		return advice.AddRemedy(fmt.Errorf("the push landed as %s, but the working copy was not updated: %w", revision, err), remedy)
 	}
-	notice.NotifyInfo(reporter, "The push landed as "+revision+". The working copy was not updated: "+err.Error(), updateCure)
+	notice.NotifyInfo(reporter, "The push landed as "+revision+". The working copy was not updated: "+err.Error(), remedy)
 	return nil
 }
 
@@ -235,7 +236,7 @@ func refuseAbsentVersions(ctx context.Context, repo *gitrepo.Repository, server 
 		return nil
 	}
 	paths := slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file gitrepo.File) string { return file.Path }))))
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"The push needs a version of "+refusal.SummarizePaths(paths)+" that the server has lost and this clone never downloaded.",
-		"Its author can send it again. For the missing commits of this clone, follow the advice of:  git causal resend")
+		advice.NewRemedy("Its author can send it again. For the missing commits of this clone, follow the advice of", advice.Run("git causal resend")))
 }

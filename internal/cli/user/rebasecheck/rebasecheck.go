@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
@@ -96,38 +97,37 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 	if err != nil || slices.ContainsFunc(changedPaths, uncommitted.HasPath) {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, describeMissingPush(repo, pushed),
-		"Merge the pushed commits, and then rescue:  git causal merge && git causal rescue "+
-			explain.QuotePaths(sliceutil.MapSlice(rescued.ListPaths(), repo.GetRelativePath)...))
+	return advice.Refuse(refusal.CodeLocalEdits, describeMissingPush(repo, pushed),
+		advice.NewRemedy("Merge the pushed commits, and then rescue", advice.Run("git causal merge"), advice.Run("git causal rescue", sliceutil.MapSlice(rescued.ListPaths(), repo.GetRelativePath)...)))
 }
 
 // FindRebaseRefusal returns the refusal of a rescue in an unfinished rebase whose HEAD lacks the last push, or nil.
 func FindRebaseRefusal(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store) (*api.Refusal, error) {
-	pushed, cure, err := FindRebaseCure(ctx, repo, store)
+	pushed, command, err := FindRebaseRemedy(ctx, repo, store)
 	if err != nil || pushed.IsZero() {
 		return nil, err
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, describeMissingPush(repo, pushed), "Cancel the rebase, and keep the pushed commits:  "+cure), nil
+	return advice.Refuse(refusal.CodeLocalEdits, describeMissingPush(repo, pushed), advice.NewRemedy("Cancel the rebase, and keep the pushed commits", command)), nil
 }
 
-// FindRebaseCure returns the last push if HEAD of an unfinished rebase lacks it, and the command that replaces that rebase by a merge.
-func FindRebaseCure(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store) (pushed oid.ID, command string, err error) {
+// FindRebaseRemedy returns the last push if HEAD of an unfinished rebase lacks it, and the command that replaces that rebase by a merge.
+func FindRebaseRemedy(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store) (pushed oid.ID, command advice.Script, err error) {
 	onto, originalHead := checkout.ReadRebase(repo)
 	if onto.IsZero() {
-		return oid.Zero, "", nil
+		return oid.Zero, nil, nil
 	}
 	if pushed, err = findMissingPush(ctx, repo, store); err != nil || pushed.IsZero() {
-		return oid.Zero, "", err
+		return oid.Zero, nil, err
 	}
-	if command, err = branches.FormatAbortCommand(ctx, repo); err != nil {
-		return oid.Zero, "", err
+	if command, err = branches.BuildAbortCommand(ctx, repo); err != nil {
+		return oid.Zero, nil, err
 	}
 	if isMerged, err := repo.IsAncestor(ctx, onto, originalHead); err != nil || isMerged {
 		return pushed, command, err
 	}
 	source, err := repo.FindBranchOf(ctx, onto, chain.RescuePrefix, chain.ReservedRescuePrefix)
 	if source != "" {
-		command += " && git causal merge " + explain.QuotePaths(source)
+		command = command.Then(advice.Run("git causal merge", source))
 	}
 	return pushed, command, err
 }

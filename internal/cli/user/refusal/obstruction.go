@@ -3,7 +3,7 @@ package refusal
 import (
 	"errors"
 
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/rewrite"
@@ -26,29 +26,27 @@ func IsUnmerged(err error) bool {
 // ExplainError turns a command's err into a refusal with advice, if local changes caused it. It returns any other error unchanged.
 func ExplainError(err error) error {
 	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
-		paths := explain.QuotePaths(blocked.Paths...)
-		return Refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+SummarizePaths(blocked.Paths)+".",
-			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
+		return advice.Refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+SummarizePaths(blocked.Paths)+".",
+			advice.NewRemedy("Save them to a branch of their own, then try again", advice.Run("git causal rescue", blocked.Paths...)))
 	}
 	if unfiltered, ok := errors.AsType[*checkout.UnfilteredError](err); ok {
 		return RefuseUnfilteredFiles(unfiltered, "")
 	}
 	if conflict, ok := errors.AsType[*rewrite.ConflictError](err); ok {
 		if paths := conflict.StalePaths; len(paths) > 0 {
-			return Refuse(CodeMergeConflict, "Your unpushed change to "+SummarizePaths(paths)+" cannot land.",
-				"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
+			return advice.Refuse(CodeMergeConflict, "Your unpushed change to "+SummarizePaths(paths)+" cannot land.",
+				advice.NewRemedy("Save your version, then try again", advice.Run("git causal rescue", paths...)))
 		}
-		return Refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+SummarizePaths(conflict.Paths)+".",
-			"Merge them, which shows how to resolve each conflict:  git causal merge")
+		return advice.Refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+SummarizePaths(conflict.Paths)+".",
+			advice.NewRemedy("Merge them, which shows how to resolve each conflict", advice.Run("git causal merge")))
 	}
 	if unmerged, ok := errors.AsType[*checkout.UnmergedError](err); ok {
-		remedy := "Resolve them, mark them as resolved, and try again:  git add -- " +
-			explain.QuotePathspecs(unmerged.Paths...)
+		remedy := advice.NewRemedy("Resolve them, mark them as resolved, and try again", advice.Run("git add --").WithPathspecs(unmerged.Paths...))
 		// Marking such a file as resolved would silently keep whichever version Git left.
 		if paths := unmerged.UnmergeablePaths; len(paths) > 0 {
-			remedy = "Save the version that cannot stay, and try again:  git causal rescue " + explain.QuotePaths(paths...)
+			remedy = advice.NewRemedy("Save the version that cannot stay, and try again", advice.Run("git causal rescue", paths...))
 		}
-		return Refuse(CodeLocalEdits,
+		return advice.Refuse(CodeLocalEdits,
 			"Nothing was changed, because of unresolved conflicts in "+SummarizePaths(unmerged.Paths)+".", remedy)
 	}
 	return err
@@ -58,15 +56,14 @@ func ExplainError(err error) error {
 func RefuseUnfilteredFiles(cause *checkout.UnfilteredError, consequence string) error {
 	paths := cause.PathsWithoutAttribute
 	if len(paths) == 0 {
-		return Refuse(CodeLocalEdits,
+		return advice.Refuse(CodeLocalEdits,
 			"A placeholder remains at "+SummarizePaths(cause.Paths)+", because this clone's filter.lfs settings skip it."+consequence,
-			"Reset them, and try again:  git lfs install --local --skip-repo --force && git causal download")
+			advice.NewRemedy("Reset them, and try again", advice.Run("git lfs install --local --skip-repo --force"), advice.Run("git causal download")))
 	}
-	lines := []string{"A placeholder remains at " + SummarizePaths(paths) + ", because the attribute filter=lfs does not apply to it in this clone." +
+	lines := advice.Message{"A placeholder remains at " + SummarizePaths(paths) + ", because the attribute filter=lfs does not apply to it in this clone." +
 		consequence, "A pattern matches another letter case only where core.ignorecase is set, as on Windows and macOS."}
 	for _, path := range paths {
 		lines = append(lines, FormatAttributesAdvice(GetOwnAttributesPath(path), lfsfiles.FormatAttributesPattern(path)+" "+lfsfiles.LFSAttributes))
 	}
-	return Refuse(CodeLocalEdits, append(lines, "Then try again:  git add -- "+
-		explain.QuotePathspecs(sliceutil.ListDistinct(sliceutil.MapSlice(paths, GetOwnAttributesPath))...)+" && git causal download")...)
+	return advice.Refuse(CodeLocalEdits, append(lines, advice.NewRemedy("Then try again", advice.Run("git add --").WithPathspecs(sliceutil.ListDistinct(sliceutil.MapSlice(paths, GetOwnAttributesPath))...), advice.Run("git causal download"))))
 }

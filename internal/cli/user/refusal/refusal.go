@@ -3,9 +3,10 @@ package refusal
 
 import (
 	"errors"
-	"strings"
+	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
 // Causes of a refusal that the client decides by itself.
@@ -18,17 +19,13 @@ const (
 	CodeMergeConflict api.Code = "merge_conflict"
 )
 
-// Refuse returns a refusal whose message has one line per argument.
-func Refuse(code api.Code, lines ...string) *api.Refusal {
-	return &api.Refusal{Code: code, Message: strings.Join(lines, "\n")}
-}
-
-// AddCommonCure puts the one command that cures all of a refusal's files before
-// the commands for each. It leaves any other error as it is.
-func AddCommonCure(err error, cure string) error {
+// AddCommonRemedy puts remedy, which covers all of a refusal's files, before the remedies of each. It leaves any other error as it is.
+func AddCommonRemedy(err error, remedy api.Remedy) error {
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok && len(refusal.Files) > 1 {
-		firstLine, rest, _ := strings.Cut(refusal.Message, "\n")
-		refusal.Message = firstLine + "\n" + cure + "\n" + rest
+		advice.SetMessage(refusal, slices.Insert(advice.GetMessage(refusal), 1, any(remedy)))
 	}
 	return err
 }
+
+// Refuse is advice.Refuse.
+func Refuse(code api.Code, parts ...any) *api.Refusal { return advice.Refuse(code, parts...) }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
@@ -304,35 +305,35 @@ func (r VersionReader) explainSecondCopy(
 ) error {
 	repo := r.Sources.repo
 	argument := repo.GetRelativePath(asset.Version.Path)
-	formatCommand := func(destination string, overwrites bool) string {
+	buildCommand := func(destination string, overwrites bool) advice.Script {
 		return RestoreOptions{
 			Revision: options.Revision, Paths: []string{argument}, Overwrite: overwrites,
 			Destination: repo.GetRelativePath(destination), KeepBoth: destination == asset.Path,
-		}.FormatCommand()
+		}.BuildCommand()
 	}
 	subject := "That version of " + explain.FormatName(asset.Version.Path)
 	if asset.Path != asset.Version.Path {
 		subject += " would go to " + explain.FormatName(asset.Path) + ", but"
 	}
-	var lines []string
-	keepLabel, discardLabel := "Or keep both files:  ", "Or discard that work, and keep both files:  "
+	var lines advice.Message
+	keepLabel, discardLabel := "Or keep both files", "Or discard that work, and keep both files"
 	if len(otherPaths) > 0 {
-		lines = []string{subject + " may be the same asset as " + refusal.DescribePaths(otherPaths) + ". Nothing was restored."}
+		lines = advice.Message{subject + " may be the same asset as " + refusal.DescribePaths(otherPaths) + ". Nothing was restored."}
 	} else {
-		lines = []string{
+		lines = advice.Message{
 			subject + " was moved from " + explain.FormatName(asset.origin.file.Path) + ", which has been deleted or replaced since. Nothing was restored.",
 			explain.DescribeLink(&asset.route.edits[len(asset.route.edits)-1]),
 		}
-		keepLabel = "Restore it as a new asset, and keep both files on a branch that lacks that change:  "
-		discardLabel = "To discard that work, and keep both files on a branch that lacks that change:  "
+		keepLabel = "Restore it as a new asset, and keep both files on a branch that lacks that change"
+		discardLabel = "To discard that work, and keep both files on a branch that lacks that change"
 	}
 	for _, otherPath := range otherPaths {
-		lines = append(lines, "Restore it there (asks before it replaces an edit):  "+formatCommand(otherPath, false))
+		lines = append(lines, advice.NewRemedy("Restore it there (asks before it replaces an edit)", buildCommand(otherPath, false)))
 	}
 	if replaced, _, _ := describeReplacedVersions(RestorePlan{asset}); len(replaced) > 0 {
-		lines = append(append(lines, replaced...), discardLabel+formatCommand(asset.Path, true))
+		lines = append(append(lines, replaced), advice.NewRemedy(discardLabel, buildCommand(asset.Path, true)))
 	} else {
-		lines = append(lines, keepLabel+formatCommand(asset.Path, false))
+		lines = append(lines, advice.NewRemedy(keepLabel, buildCommand(asset.Path, false)))
 	}
 	if len(otherPaths) == 1 && !asset.origin.isBaseUnknown && slices.Contains(asset.origin.sources, otherPaths[0]) {
 		source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
@@ -340,8 +341,7 @@ func (r VersionReader) explainSecondCopy(
 			return err
 		}
 		if isMovable {
-			lines = append(lines, "Or move it, as that revision did:  "+
-				explain.FormatRestoreCommand(options.Revision, repo.GetRelativePath(source.Path), argument))
+			lines = append(lines, advice.NewRemedy("Or move it, as that revision did", explain.BuildRestoreCommand(options.Revision, repo.GetRelativePath(source.Path), argument)))
 		}
 	}
 	var otherArguments []string
@@ -351,9 +351,9 @@ func (r VersionReader) explainSecondCopy(
 		}
 	}
 	if len(otherArguments) > 0 {
-		lines = append(lines, "Restore the other files:  "+explain.FormatRestoreCommand(options.Revision, otherArguments...))
+		lines = append(lines, advice.NewRemedy("Restore the other files", explain.BuildRestoreCommand(options.Revision, otherArguments...)))
 	}
-	refusal := refusal.Refuse(api.CodeConflict, lines...)
+	refusal := advice.Refuse(api.CodeConflict, lines)
 	refusal.Path = asset.Path
 	return refusal
 }

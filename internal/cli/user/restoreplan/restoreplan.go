@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -97,10 +98,10 @@ func (r VersionReader) planAssets(ctx context.Context, namedPaths []string, dest
 		}
 		other, isPlanned := versionPaths[filekey.FromPath(asset.Path)]
 		if isPlanned && other != version.Path {
-			return nil, refusal.Refuse(api.CodeConflict,
+			return nil, advice.Refuse(api.CodeConflict,
 				refusal.DescribePaths([]string{other, version.Path})+" of that revision both belong at "+explain.FormatName(asset.Path)+". Nothing was restored.",
-				"Restore the first:  "+explain.FormatRestoreCommand(revisionName, other),
-				"Or the second:  "+explain.FormatRestoreCommand(revisionName, version.Path))
+				advice.NewRemedy("Restore the first", explain.BuildRestoreCommand(revisionName, other)),
+				advice.NewRemedy("Or the second", explain.BuildRestoreCommand(revisionName, version.Path)))
 		}
 		if !isPlanned {
 			versionPaths[filekey.FromPath(asset.Path)], plan = version.Path, append(plan, asset)
@@ -201,8 +202,8 @@ func (r VersionReader) refuseMergeable(ctx context.Context, file restoredVersion
 			return err
 		}
 		if isMergeable {
-			return refusal.Refuse(api.CodeMergeable, explain.FormatName(version.Path)+" is mergeable, so it has no chain.",
-				"Compare the versions:  git diff HEAD "+r.Revision.String()+" -- "+explain.QuotePathspecs(version.Path))
+			return advice.Refuse(api.CodeMergeable, explain.FormatName(version.Path)+" is mergeable, so it has no chain.",
+				advice.NewRemedy("Compare the versions", advice.Run("git diff HEAD", r.Revision.String()).With("--").WithPathspecs(version.Path)))
 		}
 	}
 	return nil
@@ -379,17 +380,17 @@ func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restored
 		if err != nil || len(commit.Parents) == 0 {
 			return err
 		}
-		formatCommand := func(source oid.ID, paths ...string) string {
-			return explain.FormatRestoreCommand(source.String(), sliceutil.MapSlice(paths, repo.GetRelativePath)...)
+		buildCommand := func(source oid.ID, paths ...string) advice.Script {
+			return explain.BuildRestoreCommand(source.String(), sliceutil.MapSlice(paths, repo.GetRelativePath)...)
 		}
-		lines := []string{
+		lines := advice.Message{
 			"That version of " + explain.FormatName(file.Version.Path) + " has conflict markers. Nothing was restored.",
-			"Restore the version before it:  " + formatCommand(commit.Parents[0], asset.Version.Path),
+			advice.NewRemedy("Restore the version before it", buildCommand(commit.Parents[0], asset.Version.Path)),
 		}
 		if otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), pathspec.MatchFiles([]string{namedPath})); len(otherPaths) > 0 {
-			lines = append(lines, "Restore the other files:  "+formatCommand(r.Revision, otherPaths...))
+			lines = append(lines, advice.NewRemedy("Restore the other files", buildCommand(r.Revision, otherPaths...)))
 		}
-		return refusal.Refuse(refusal.CodeMergeConflict, lines...)
+		return advice.Refuse(refusal.CodeMergeConflict, lines)
 	}
 	return nil
 }
@@ -429,7 +430,7 @@ func refuseReplacedVersions(plan RestorePlan, options RestoreOptions) error {
 	}
 	lines[0] += " Nothing was restored."
 	options.Overwrite = true
-	refusal := refusal.Refuse(api.CodeDiscardsEdit, append(lines, "To discard that work, and replace it:  "+options.FormatCommand())...)
+	refusal := advice.Refuse(api.CodeDiscardsEdit, lines, advice.NewRemedy("To discard that work, and replace it", options.BuildCommand()))
 	refusal.Path, refusal.MissingLink = paths[0], latest
 	return refusal
 }
@@ -448,19 +449,13 @@ type RestoreOptions struct {
 	KeepBoth bool
 }
 
-// FormatCommand returns the command line that has these options.
-func (o RestoreOptions) FormatCommand() string {
-	command := explain.FormatRestoreCommand(o.Revision, o.Paths...)
+// BuildCommand returns the command that has these options.
+func (o RestoreOptions) BuildCommand() advice.Script {
+	command := explain.BuildRestoreCommand(o.Revision, o.Paths...)
 	if o.Destination != "" {
-		command += " --to " + explain.QuotePaths(o.Destination)
+		command = command.With("--to", o.Destination)
 	}
-	if o.KeepBoth {
-		command += " --keep-both"
-	}
-	if o.Overwrite {
-		command += " --overwrite"
-	}
-	return command
+	return command.WithFlag("--keep-both", o.KeepBoth).WithFlag("--overwrite", o.Overwrite)
 }
 
 // PlanRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that

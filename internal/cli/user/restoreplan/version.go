@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
@@ -69,9 +70,9 @@ func (r VersionReader) findVersion(ctx context.Context, filePath string) (gitrep
 	if len(candidates) > 1 {
 		return gitrepo.File{}, r.refuseAmbiguousVersion(filePath, candidates)
 	}
-	return gitrepo.File{}, refusal.Refuse(refusal.CodeUsage,
+	return gitrepo.File{}, advice.Refuse(refusal.CodeUsage,
 		"Revision "+r.Revision.String()+" has no version of "+explain.FormatName(filePath)+".",
-		"List its versions:  git causal log "+explain.QuotePaths(filePath))
+		advice.NewRemedy("List its versions", advice.Run("git causal log", filePath)))
 }
 
 // findDeparture returns the last commit of tip that changed filePath, or zero, and the paths to which it moved the asset there.
@@ -98,14 +99,14 @@ func isDeparture(link api.Link) bool { return link.Move != nil && len(link.Move.
 
 func (r VersionReader) refuseAmbiguousVersion(namedPath string, candidates []string) error {
 	getRelativePath := r.Sources.repo.GetRelativePath
-	lines := []string{
+	lines := advice.Message{
 		explain.FormatName(namedPath) + " was moved together with similar files, so its path at that revision is unknown. Nothing was restored.",
 	}
 	for _, candidate := range candidates {
 		options := RestoreOptions{Revision: r.Revision.String(), Paths: []string{getRelativePath(candidate)}, Destination: getRelativePath(namedPath)}
-		lines = append(lines, "If it was "+explain.FormatName(candidate)+":  "+options.FormatCommand())
+		lines = append(lines, advice.NewRemedy("If it was "+explain.FormatName(candidate), options.BuildCommand()))
 	}
-	refusal := refusal.Refuse(api.CodeConflict, lines...)
+	refusal := advice.Refuse(api.CodeConflict, lines)
 	refusal.Path = namedPath
 	return refusal
 }

@@ -4,6 +4,7 @@ package selection
 import (
 	"errors"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -15,7 +16,7 @@ import (
 func ParseSelectors(repo *gitrepo.Repository, arguments []string, otherCommits ...oid.ID) ([]pathspec.Selector, error) {
 	selectors, err := pathspec.ParseSelectors(repo, arguments, append([]oid.ID{repo.BaseRevision}, otherCommits...)...)
 	if pathError, ok := errors.AsType[*pathspec.PathError](err); ok {
-		return nil, refusal.Refuse(refusal.CodeUsage, pathError.Error()+".")
+		return nil, advice.Refuse(refusal.CodeUsage, pathError.Error()+".")
 	}
 	return selectors, err
 }
@@ -46,7 +47,7 @@ func ParseUniqueSelectors(repo *gitrepo.Repository, arguments []string, otherCom
 		for _, path := range []string{selector.AlternativePath, selector.Path} {
 			lines = append(lines, "For "+explain.FormatName(path)+", repeat the command with the path "+explain.QuotePaths(repo.GetRelativePath(path)))
 		}
-		return nil, refusal.Refuse(refusal.CodeUsage, lines...)
+		return nil, advice.Refuse(refusal.CodeUsage, lines)
 	}
 	return selectors, err
 }

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
@@ -92,8 +93,8 @@ func (p *Planner) landCommit(
 // addRetryOptions adds options to the advice of err, if that is to repeat the submit.
 func addRetryOptions(err error, options commandline.SubmitOptions) {
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
-		if summary, isRetry := strings.CutSuffix(refusal.Message, commandline.RetryCure+commandline.SubmitOptions{}.FormatCommand()); isRetry {
-			refusal.Message = summary + commandline.RetryCure + options.FormatCommand()
+		if len(refusal.Remedies) == 1 && reflect.DeepEqual(refusal.Remedies[0], commandline.SubmitOptions{}.NewRetryRemedy()) {
+			advice.ReplaceCommands(refusal, func(advice.Script) advice.Script { return options.BuildCommand() })
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
@@ -52,7 +52,7 @@ func (p *Planner) LandSubmission(ctx context.Context, submitted Submission, requ
 			return oid.Zero, err
 		}
 		if len(preview.Unchosen) == 0 {
-			return oid.Zero, refusal.Refuse(api.CodeRefMoved, "The edits that this submit would land have changed on the server.", commandline.RetryCure+options.FormatCommand())
+			return oid.Zero, advice.Refuse(api.CodeRefMoved, "The edits that this submit would land have changed on the server.", options.NewRetryRemedy())
 		}
 		unchosen, err := omitChosenEdits(ctx, p.repo, p.store, submitted, options, preview.Unchosen)
 		if err != nil || len(unchosen) > 0 {
@@ -190,10 +190,10 @@ func refuseUnchosenEdits(repo *gitrepo.Repository, edits []*api.Refusal, options
 		options.Paths = nil // They selected what to commit, and chose nothing.
 	}
 	options.Land, options.Paths = true, slices.Concat(options.Paths, paths)
-	refusal := refusal.Refuse(refusal.CodeLocalEdits, append(
-		sources.Describe("Nothing was pushed, because your commits include unlanded work that you have not edited:"),
-		"If you did not mean to land it, take it out of them, then try again:  git causal rescue "+explain.QuotePaths(paths...),
-		"Or land it on purpose, which cannot be retracted:  "+options.FormatCommand())...)
+	refusal := advice.Refuse(refusal.CodeLocalEdits, append(
+		advice.Message{sources.Describe("Nothing was pushed, because your commits include unlanded work that you have not edited:")},
+		advice.NewRemedy("If you did not mean to land it, take it out of them, then try again", advice.Run("git causal rescue", paths...)),
+		advice.NewRemedy("Or land it on purpose, which cannot be retracted", options.BuildCommand())))
 	refusal.Path, refusal.MissingLink, refusal.MissingRevision, refusal.Files = edits[0].Path, edits[0].MissingLink, edits[0].MissingRevision, edits
 	return refusal
 }

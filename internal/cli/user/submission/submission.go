@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -168,9 +168,9 @@ func (u Submission) IsOmitted(key filekey.Key) bool {
 // RefuseInseparableCarry explains that the user's commits conflict once the omitted files are removed.
 func (u Submission) RefuseInseparableCarry() error {
 	paths := sliceutil.MapSlice(u.Local.ListFiles(u.IsOmitted), func(file carry.File) string { return file.Path })
-	return refusal.Refuse(refusal.CodeMergeConflict,
+	return advice.Refuse(refusal.CodeMergeConflict,
 		"Nothing was pushed, because your commits depend on work taken from other branches: "+refusal.DescribePaths(paths)+".",
-		"Publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
+		advice.NewRemedy("Publish that work too", advice.Run("git causal submit --land", paths...)))
 }
 
 // RefuseUncommittedReplacements refuses to publish a carry that replaces the user's own edit, if the version
@@ -195,10 +195,10 @@ func RefuseUncommittedReplacements(ctx context.Context, repo *gitrepo.Repository
 		return err
 	}
 	options.Message, options.Paths = "Describe the change", sliceutil.MapSlice(selected.ListPaths(), repo.GetRelativePath)
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"Nothing was pushed, because your change to "+refusal.DescribePaths(paths)+" is not committed.",
 		"Without it, the version taken from another branch would replace your earlier edit.",
-		"Commit and submit it:  "+options.FormatCommitCommand())
+		advice.NewRemedy("Commit and submit it", options.BuildCommitCommand()))
 }
 
 // listPublishedFiles omits the versions that a merge replaces, which the server reports.
@@ -334,7 +334,7 @@ func (p *Planner) FinishEmptySubmit(ctx context.Context, plan Submission) error 
 	}
 	lines := DescribeWithheld(plan.Local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }))
 	if len(lines) > 0 {
-		notice.NotifyInfo(p.reporter, append(lines, "Only if that work is ready for this branch as it is:  git causal submit --land")...)
+		notice.NotifyInfo(p.reporter, lines, advice.NewRemedy("Only if that work is ready for this branch as it is", advice.Run("git causal submit --land")))
 	}
 	return p.manager.DropUnusedCarries(ctx, plan.Local.Branch.Scope, nil)
 }
@@ -389,7 +389,7 @@ func MarkAmendedCarries(ctx context.Context, repo *gitrepo.Repository, server *c
 	for index := range reports {
 		if report := &reports[index]; isCandidate(*report) && history.IsAmended(report.Path, report.MissingLink.Revision) {
 			report.State, report.MissingLink, report.NeedsRescue, report.IsSafeToEdit = filestate.StateLocked, nil, false, true
-			report.Problem, report.NextCommand = "Your edit was amended into its carry, so git push cannot send it.", "git causal submit"
+			report.Problem, report.NextCommand = "Your edit was amended into its carry, so git push cannot send it.", advice.Run("git causal submit")
 		}
 	}
 	return nil

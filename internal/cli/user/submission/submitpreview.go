@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -72,7 +72,7 @@ func MarkInseparableCarries(reports []filestate.FileReport, refusedPaths []strin
 	for index := range reports {
 		if report := &reports[index]; report.IsSafeToPush && report.Change == changeset.ChangeUnpushed && isRefused(report.Path) {
 			report.IsSafeToPush, report.Problem = false, "Your commits depend on work that you took from another branch."
-			report.NextCommand = "git causal submit --land " + explain.QuotePaths(report.Path)
+			report.NextCommand = advice.Run("git causal submit --land", report.Path)
 		}
 	}
 }
@@ -90,9 +90,9 @@ func (p *Planner) RefuseUnsubmittableBranch(ctx context.Context, scope string) e
 	if len(discardingPaths) == 0 {
 		return err
 	}
-	return refusal.Refuse(refusal.CodeMergeConflict,
+	return advice.Refuse(refusal.CodeMergeConflict,
 		"Your branch would publish a version of "+refusal.SummarizePaths(discardingPaths)+" that was retracted or replaced.",
-		"Save that version and make the branch pushable:  git causal rescue "+explain.QuotePaths(discardingPaths...))
+		advice.NewRemedy("Save that version and make the branch pushable", advice.Run("git causal rescue", discardingPaths...)))
 }
 
 // IsDiscard includes a discard by a user who does not hold the lock yet.

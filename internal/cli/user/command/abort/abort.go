@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
@@ -44,18 +45,18 @@ func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Con
 	}
 	stashed, err := checkout.AbortOperation(ctx, repo)
 	if errors.Is(err, checkout.ErrHeadMoved) {
-		return result, refusal.Refuse(refusal.CodeUsage, "The branch has moved since the git "+result.Operation+" stopped. Nothing was changed.",
-			"Keep the branch as it is, and skip the remaining commits:  git "+result.Operation+" --quit",
-			"Or apply them:  "+branches.FormatContinueCommand(result.Operation, nil))
+		return result, advice.Refuse(refusal.CodeUsage, "The branch has moved since the git "+result.Operation+" stopped. Nothing was changed.",
+			advice.NewRemedy("Keep the branch as it is, and skip the remaining commits", advice.Run("git", result.Operation).With("--quit")),
+			advice.NewRemedy("Or apply them", branches.BuildContinueCommand(result.Operation, nil)))
 	}
 	if collision, isCollision := errors.AsType[*checkout.UntrackedCollisionError](err); isCollision {
-		return result, refusal.Refuse(refusal.CodeLocalEdits,
+		return result, advice.Refuse(refusal.CodeLocalEdits,
 			"Canceling the git "+result.Operation+" would delete the untracked "+refusal.DescribePaths(collision.Paths)+". Nothing was changed.",
-			"Move that work out of the working copy, then run:  git causal abort")
+			advice.NewRemedy("Move that work out of the working copy, then run", advice.Run("git causal abort")))
 	}
 	if !stashed.Autostash.IsZero() {
 		notice.NotifyInfo(reporter, "Your edits from before the git "+result.Operation+" conflict with later ones, and are in a stash.",
-			"Commit or undo the later edits, then get them back:  git stash apply "+stashed.Autostash.String())
+			advice.NewRemedy("Commit or undo the later edits, then get them back", advice.Run("git stash apply", stashed.Autostash.String())))
 	}
 	if len(stashed.Paths) > 0 {
 		result.StashedPaths, result.Stash = stashed.Paths, stashed.Stash.String()

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -60,7 +61,7 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	}
 	origin, err := remote.New(ctx, git, config, options.URL)
 	if errors.Is(err, remote.ErrInvalidURL) {
-		err = refusal.Refuse(refusal.CodeUsage, "Cannot clone: "+err.Error()+".")
+		err = advice.Refuse(refusal.CodeUsage, "Cannot clone: "+err.Error()+".")
 	}
 	if err != nil {
 		return clonesetup.SetupResult{}, err
@@ -72,8 +73,8 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	}
 	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
 	if len(entries) > 0 && !isUnfinishedClone(ctx, destination, gitURL) {
-		return clonesetup.SetupResult{}, refusal.Refuse(refusal.CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
-			"Name another one:  git causal clone URL DESTINATION")
+		return clonesetup.SetupResult{}, advice.Refuse(refusal.CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
+			advice.NewRemedy("Name another one", advice.Run("git causal clone URL DESTINATION")))
 	}
 	if options.Credentials, err = clonesetup.SignIn(ctx, origin, options.SetupOptions); err != nil {
 		return clonesetup.SetupResult{}, err
@@ -111,7 +112,7 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	clone.Server.UseReplica(replicaURL)
 	result.OmittedDirectories, err = checkOutDirectories(ctx, clone.Repo, clone.Server, clone.Reporter, options)
 	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
-		err = refusal.Refuse(refusal.CodeLocalEdits, "Resuming the clone would overwrite "+refusal.SummarizePaths(blocked.Paths)+", which differ from the server's versions.",
+		err = advice.Refuse(refusal.CodeLocalEdits, "Resuming the clone would overwrite "+refusal.SummarizePaths(blocked.Paths)+", which differ from the server's versions.",
 			"Move or delete them, then run the command again.")
 	}
 	if err != nil {
@@ -151,8 +152,9 @@ func cloneHistory(
 	if err := source.CloneBranch(ctx, destination, remote.FollowedRefspec); err != nil {
 		return err
 	}
-	reporter.Notify(notice.Notice{Kind: notice.KindInfo, Message: "This clone follows only the branches that you use.\n" +
-		"Get another:  git fetch origin BRANCH"})
+	notice.NotifyInfo(reporter,
+		"This clone follows only the branches that you use.",
+		advice.NewRemedy("Get another", advice.Run("git fetch origin BRANCH")))
 	return nil
 }
 

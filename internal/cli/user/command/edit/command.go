@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
 	"causal.example/causal/internal/cli/user/workspace"
@@ -31,5 +32,5 @@ func renderEdit(w *output.TextWriter, result Result) {
 		w.PrintPaths("You have not locked", result.UnlockedPaths)
 	}
 	w.Printf("No lock was taken, so your edit cannot land if someone else edits the file first.")
-	w.Printf("Before you submit, see what to lock:  git causal status")
+	w.PrintRemedy("Before you submit, see what to lock", advice.Run("git causal status"))
 }

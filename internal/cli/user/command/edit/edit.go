@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
@@ -39,8 +40,8 @@ func Edit(_ context.Context, repo *gitrepo.Repository, server *connection.Connec
 		}
 	}
 	if len(result.Paths) == 0 {
-		return result, refusal.Refuse(refusal.CodeUsage, "This working copy has no file "+explain.QuotePaths(arguments...)+".",
-			"If its directory is not checked out, add that while you are online:  git causal download DIRECTORY")
+		return result, advice.Refuse(refusal.CodeUsage, "This working copy has no file "+explain.QuotePaths(arguments...)+".",
+			advice.NewRemedy("If its directory is not checked out, add that while you are online", advice.Run("git causal download DIRECTORY")))
 	}
 	held, err := lockset.ReadHeldLocks(repo, server, store)
 	result.UnlockedPaths = slices.DeleteFunc(slices.Clone(result.Paths), lockset.MatchHeldPaths(held))

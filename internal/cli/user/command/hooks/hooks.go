@@ -7,6 +7,7 @@ import (
 	"errors"
 	"strings"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -40,7 +41,7 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	case "get":
 		if origin.HadFormerLFSURL && !remote.IsCalledByTransport() {
 			// Without "quit", Git would prompt for the token.
-			return "quit=1\n", refusal.Refuse(refusal.CodeUsage, "The remotes of this clone have changed, and Git LFS still used its former URL.",
+			return "quit=1\n", advice.Refuse(refusal.CodeUsage, "The remotes of this clone have changed, and Git LFS still used its former URL.",
 				"Repeat the command, which then uses the new one.")
 		}
 		return getCredentialReply(ctx, repo, origin, given.User)

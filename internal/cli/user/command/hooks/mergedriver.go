@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
@@ -79,14 +80,14 @@ func protectUncommittedEdit(ctx context.Context, repo *gitrepo.Repository, files
 }
 
 func refuseDriverFiles(files DriverFiles) error {
-	lines := []string{
+	lines := advice.Message{
 		explain.FormatName(files.Path) + " has two versions, and neither is known to replace the other.",
-		"Find out what to do:  git causal status",
+		advice.NewRemedy("Find out what to do", advice.Run("git causal status")),
 	}
 	if files.Base == "" {
-		lines = append(lines, "This clone's merge settings are outdated. Update them:  git causal setup")
+		lines = append(lines, advice.NewRemedy("This clone's merge settings are outdated. Update them", advice.Run("git causal setup")))
 	}
-	return refusal.Refuse(refusal.CodeMergeConflict, lines...)
+	return advice.Refuse(refusal.CodeMergeConflict, lines)
 }
 
 // Indexes of the commits of a merge.
@@ -194,7 +195,7 @@ func mergeByLine(ctx context.Context, repo *gitrepo.Repository, files DriverFile
 		ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs,
 	)
 	if _, isConflict := errors.AsType[*gitcli.Error](err); isConflict {
-		return refusal.Refuse(
+		return advice.Refuse(
 			refusal.CodeMergeConflict, explain.FormatName(files.Path)+" has conflicts. Resolve them in a text editor.",
 		)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/history"
@@ -39,10 +40,10 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 		err = cmp.Or(clonesetup.RefuseUnsupportedPushURL(fetchOrigin, remoteName), err)
 	}
 	if errors.Is(err, remote.ErrInvalidURL) {
-		return refusal.Refuse(
+		return advice.Refuse(
 			refusal.CodeUsage,
 			"Remote "+remoteName+" is no longer a lock server.",
-			"Turn failover off:  git config --unset remote."+remoteName+".vcs",
+			advice.NewRemedy("Turn failover off", advice.Run("git config --unset", "remote."+remoteName+".vcs")),
 		)
 	}
 	if err != nil {
@@ -161,7 +162,7 @@ func checkBeforeTransfer(
 	missing, isRewound, _ := lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).FindMissingWork(ctx)
 	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
 	if len(missing) > 0 && isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
-		return refusal.Refuse(refusal.CodeLocalEdits, lostwork.DescribeMissingWork(missing),
+		return advice.Refuse(refusal.CodeLocalEdits, lostwork.DescribeMissingWork(missing),
 			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
 	}
 	lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).NotifyMissingWork(missing)

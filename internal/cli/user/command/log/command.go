@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/command/status"
 	"causal.example/causal/internal/cli/user/invocation"
@@ -71,7 +72,7 @@ func RenderChain(w *output.TextWriter, result ChainResult) {
 	switch {
 	case len(result.Earlier) == MaxEarlierCommits:
 		last := result.Earlier[len(result.Earlier)-1]
-		w.Printf("See older edits:  git log --follow %s -- %s", last.Revision, explain.QuotePathspecs(last.Path))
+		w.PrintRemedy("See older edits", advice.Run("git log --follow", last.Revision.String()).With("--").WithPathspecs(last.Path))
 	case len(result.Earlier) > 0:
 	case result.Base != nil && result.Base.Content != "":
 		w.Printf("  %s\trevision %s, the version before any edit", label, result.Base.Revision)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
@@ -42,7 +43,7 @@ func parseFile(repo *gitrepo.Repository, argument string) (string, error) {
 		return "", err
 	}
 	if selectors[0].Kind == pathspec.KindDirectory {
-		return "", refusal.Refuse(refusal.CodeUsage, explain.FormatName(argument)+" is a directory. Name one file.")
+		return "", advice.Refuse(refusal.CodeUsage, explain.FormatName(argument)+" is a directory. Name one file.")
 	}
 	return selectors[0].Path, nil
 }

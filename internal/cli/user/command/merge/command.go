@@ -48,7 +48,7 @@ func renderMerge(w *output.TextWriter, result merging.MergeResult) {
 	} else {
 		w.Printf("Merged %s as %s", result.Source, result.Revision)
 	}
-	if result.NextCommand != "" {
-		w.Printf("Publish it:  %s", result.NextCommand)
+	if result.NextCommand != nil {
+		w.PrintRemedy("Publish it", result.NextCommand)
 	}
 }

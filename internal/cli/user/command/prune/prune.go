@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -45,7 +46,7 @@ func renderPrune(w *output.TextWriter, result lfscache.PruneResult) {
 // Prune frees the disk space of LFS objects that the server can supply again.
 func Prune(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) (lfscache.PruneResult, error) {
 	if lfsfiles.GetLFSStore(repo).Directory != filepath.Join(repo.CommonDirectory, "lfs") {
-		return lfscache.PruneResult{}, refusal.Refuse(refusal.CodeUsage,
+		return lfscache.PruneResult{}, advice.Refuse(refusal.CodeUsage,
 			"Nothing was deleted: other clones may keep unpushed edits in the directory of lfs.storage.")
 	}
 	// A remote-tracking ref counts as pushed, which is wrong after a provisional push or a restore.
@@ -61,9 +62,9 @@ func Prune(ctx context.Context, repo *gitrepo.Repository, server *connection.Con
 		return lfscache.PruneResult{}, err
 	}
 	if len(missing) > 0 || len(kept) > 0 {
-		return lfscache.PruneResult{}, refusal.Refuse(refusal.CodeLocalEdits,
+		return lfscache.PruneResult{}, advice.Refuse(refusal.CodeLocalEdits,
 			"Nothing was deleted: this clone has pushed commits that a majority of the replicas lacks.",
-			"See which:  git causal status")
+			advice.NewRemedy("See which", advice.Run("git causal status")))
 	}
 	return branches.NewTracker(repo, server, reporter).GetCache().Prune(ctx)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/command/status"
 	"causal.example/causal/internal/cli/user/invocation"
@@ -41,20 +42,18 @@ func renderRescue(w *output.TextWriter, result Result) {
 	if result.OriginalRevision != "" {
 		w.Printf("Your commits from before the rebase are saved there too, as revision %s.", result.OriginalRevision)
 	}
-	w.Printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
+	w.PrintRemedy("Your other changes are intact. Continue with them", result.NextCommand)
 	for _, source := range result.UnmergedBranches {
-		w.Printf("Branch %s no longer counts as merged. Merge the rest of it:  git causal merge %s",
-			explain.FormatName(source), explain.QuotePaths(source))
+		w.PrintRemedy("Branch "+explain.FormatName(source)+" no longer counts as merged. Merge the rest of it", advice.Run("git causal merge", source))
 	}
 	if len(result.UnmergedBranches) > 0 {
 		return
 	}
 	if paths := listRescuedPaths(result, func(file RescuedFile) bool { return file.IsKept }); len(paths) > 0 {
-		w.Printf("Redo the edit on the latest version:  git causal lock --wait %s", explain.QuotePaths(paths...))
+		w.PrintRemedy("Redo the edit on the latest version", advice.Run("git causal lock --wait", paths...))
 	}
 	if paths := listRescuedPaths(result, func(file RescuedFile) bool { return file.IsSaved }); len(paths) > 0 {
-		w.Printf("Or put your version back (asks before it replaces an edit):  %s",
-			explain.FormatRestoreCommand(result.Branch, paths...))
+		w.PrintRemedy("Or put your version back (asks before it replaces an edit)", explain.BuildRestoreCommand(result.Branch, paths...))
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -244,7 +244,7 @@ func planUnfinishedOperation(ctx context.Context, repo *gitrepo.Repository, serv
 
 // refuseUndecidedMerge refuses to choose between the pushed versions of paths in an unfinished merge.
 func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
-	command, err := branches.FormatAbortCommand(ctx, repo)
+	command, err := branches.BuildAbortCommand(ctx, repo)
 	if err != nil {
 		return err
 	}
@@ -253,11 +253,11 @@ func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths [
 		return err
 	}
 	if source == "" {
-		return refusal.Refuse(refusal.CodeMergeConflict,
+		return advice.Refuse(refusal.CodeMergeConflict,
 			"The merged commits are on no branch of the server, and conflict in "+refusal.SummarizePaths(paths)+".",
-			"Cancel the merge, and submit those commits on their own branch first:  "+command)
+			advice.NewRemedy("Cancel the merge, and submit those commits on their own branch first", command))
 	}
-	command += " && git causal merge " + explain.QuotePaths(source)
+	command = command.Then(advice.Run("git causal merge", source))
 	return merging.RefuseConflicts(mergeplan.MergePlan{UndecidedPaths: paths}, merging.MergeOptions{}, command)
 }
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -81,7 +81,7 @@ type Result struct {
 	// UnmergedBranches had a merge with a rescued file. It is now a squash, so a new merge offers that file again.
 	UnmergedBranches []string `json:"unmerged_branches,omitempty"`
 	// NextCommand continues with the user's other changes.
-	NextCommand string `json:"next_command,omitempty"`
+	NextCommand advice.Script `json:"next_command,omitempty"`
 }
 
 // RescuedFile is a file whose local change was moved to the rescue branch.
@@ -106,7 +106,7 @@ func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error
 	}
 	// Git cannot commit or check out in these states.
 	isInPlace := len(unmerged) > 0 || r.repo.GetOperationInProgress() != ""
-	notOnBranch := branches.RequireBranch(ctx, r.repo, strings.TrimSpace("git causal rescue "+explain.QuotePaths(arguments...)))
+	notOnBranch := branches.RequireBranch(ctx, r.repo, advice.Run("git causal rescue", arguments...))
 	if notOnBranch != nil && !isInPlace {
 		return result, notOnBranch
 	}
@@ -169,7 +169,7 @@ func explainOfflineRescue(err error) error {
 	if !connection.IsOffline(err) {
 		return err
 	}
-	return refusal.Refuse(
+	return advice.Refuse(
 		api.GetCode(err),
 		"You are offline, and a rescue saves your version on the server. Nothing was changed.", "  "+err.Error(),
 		"Run the command again once you are connected.",
@@ -278,7 +278,7 @@ func (r *rescuer) rescueByRewriting(
 	planner.dropFiles(selection.committed.ListPaths())
 	rebuilt, rescued, err := planner.planRescue(ctx, selection.uncommitted)
 	if err != nil || len(rescued) == 0 {
-		return cmp.Or(err, merging.RefuseConflicts(rebuilt.MergePlan, merging.MergeOptions{}, "git causal merge"))
+		return cmp.Or(err, merging.RefuseConflicts(rebuilt.MergePlan, merging.MergeOptions{}, advice.Run("git causal merge")))
 	}
 	if err := rebasecheck.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selection.uncommitted); err != nil {
 		return err
@@ -304,9 +304,9 @@ func (r *rescuer) rescueByRewriting(
 		notice.NotifyInfo(r.reporter, "A merge had brought in what cannot land, so your other changes are now one commit.")
 	}
 	result.addFiles(rescued.ListPaths())
-	result.NextCommand = "git causal submit"
+	result.NextCommand = advice.Run("git causal submit")
 	if rebuilt.hasDiscard {
-		result.NextCommand = "git causal merge"
+		result.NextCommand = advice.Run("git causal merge")
 	}
 	for _, source := range rebuilt.SquashedSources {
 		name, err := r.repo.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)

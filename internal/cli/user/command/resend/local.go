@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-
-	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -78,10 +76,10 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 		err = r.describeKeptWork(ctx, work, carrier, archivedRef, len(omitted) > 0)
 	}
 	if foreign := lostwork.SelectNonMerges(omitted); r.options.Discards {
-		r.addRemaining("Sent nothing to %s. Its missing commits are kept at %s", explain.FormatName(work.Branch), archivedRef)
+		r.addRemaining("Sent nothing to " + explain.FormatName(work.Branch) + ". Its missing commits are kept at " + archivedRef)
 	} else if len(foreign) > 0 {
-		r.addRemaining("Commits of %s that are still missing from %s: %d. The clones that pushed them can resend them, and this one keeps them at %s",
-			lostwork.FormatAuthors(foreign), explain.FormatName(work.Branch), len(foreign), archivedRef)
+		r.addRemaining(fmt.Sprintf("Commits of %s that are still missing from %s: %d. The clones that pushed them can resend them, and this one keeps them at %s",
+			lostwork.FormatAuthors(foreign), explain.FormatName(work.Branch), len(foreign), archivedRef))
 	}
 	return err
 }
@@ -94,39 +92,40 @@ func (r *resender) describeKeptWork(ctx context.Context, work lostwork.MissingWo
 	summary := fmt.Sprintf("Your push to %s was not repeated, because %s.", explain.FormatName(work.Branch),
 		cmp.Or(r.obstacles[work.Branch], "the branch is not where that push found it"))
 	if carrier == "" {
-		command := "git merge --no-edit " + shellescape.Quote(archivedRef)
+		command := advice.Run("git merge --no-edit", archivedRef)
 		if hasOmitted && len(work.ListCommits(true)) > 0 {
-			command = formatCherryPick(&work)
+			command = buildCherryPick(work)
 		} else if hasOmitted {
-			command = fmt.Sprintf("git merge --no-edit %.12s", cmp.Or(work.LostTip, work.Commit))
+			command = advice.Run("git merge --no-edit", cmp.Or(work.LostTip, work.Commit).Abbreviate())
 		}
-		r.addRemaining("%s No local branch has its commits any longer, and they are kept at %s\nIf they are still needed, on that branch:  %s",
-			summary, archivedRef, command)
+		r.addRemaining(summary+" No local branch has its commits any longer, and they are kept at "+archivedRef,
+			advice.NewRemedy("If they are still needed, on that branch", command))
 		return nil
 	}
-	summary += " Its commits are unpushed work on " + explain.FormatName(carrier) + ".\n"
-	command := "git switch " + shellescape.Quote(carrier) + " && "
+	summary += " Its commits are unpushed work on " + explain.FormatName(carrier) + "."
+	command := advice.Run("git switch", carrier)
 	tip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+carrier)
 	if err != nil {
 		return err
 	}
 	absentPaths, err := r.listAbsentContents(ctx, tip)
 	if err != nil || len(absentPaths) == 0 {
-		r.addRemaining("%sCheck them, then submit them:  %sgit causal submit", summary, command)
+		r.addRemaining(summary, advice.NewRemedy("Check them, then submit them", command, advice.Run("git causal submit")))
 		return err
 	}
 	base, err := history.FindForkPoint(ctx, r.repo, tip)
-	r.addRemaining("%sSubmit only their result, as one commit:  %sgit reset --soft %.12s && git causal submit -m \"Restore lost work\"", summary, command, base)
+	r.addRemaining(summary, advice.NewRemedy("Submit only their result, as one commit",
+		command, advice.Run("git reset --soft", base.Abbreviate()), advice.Run("git causal submit -m", "Restore lost work")))
 	return err
 }
 
-// formatCherryPick returns the command that copies the user's commits in w, oldest first.
-func formatCherryPick(w *lostwork.MissingWork) string {
-	command := []string{"git cherry-pick"}
-	for _, commit := range slices.Backward(w.ListCommits(true)) {
-		command = append(command, fmt.Sprintf("%.12s", commit.ID))
+// buildCherryPick returns the command that copies the user's commits in work, oldest first.
+func buildCherryPick(work lostwork.MissingWork) advice.Script {
+	var revisions []string
+	for _, commit := range slices.Backward(work.ListCommits(true)) {
+		revisions = append(revisions, commit.ID.Abbreviate())
 	}
-	return strings.Join(command, " ")
+	return advice.Run("git cherry-pick", revisions...)
 }
 
 // omitFromFollower replaces oldTip, that of follower, by a copy on tip that lacks omitted. It does nothing if oldTip has none of those.
@@ -144,11 +143,11 @@ func (r *resender) omitFromFollower(
 		}
 	}
 	if len(paths) > 0 {
-		return refusal.Refuse(refusal.CodeMergeConflict,
+		return advice.Refuse(refusal.CodeMergeConflict,
 			fmt.Sprintf("Your commits on %s build on changes of %s to %s, which the server has lost too. The branch is unchanged.",
 				explain.FormatName(follower), lostwork.FormatAuthors(omitted), refusal.SummarizePaths(paths)),
-			"Repeat the command after their resend, or treat their commits as yours:  git causal resend --all",
-			"Or leave the missing commits in this clone only:  git causal resend --discard")
+			advice.NewRemedy("Repeat the command after their resend, or treat their commits as yours", advice.Run("git causal resend --all")),
+			advice.NewRemedy("Or leave the missing commits in this clone only", advice.Run("git causal resend --discard")))
 	}
 	// A branch that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
 	branch, _, _ := r.server.GetBranch(ctx, work.Branch)
@@ -160,12 +159,12 @@ func (r *resender) omitFromFollower(
 	if !refusal.IsObstructed(err) {
 		return err
 	}
-	remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
+	remedy := advice.NewRemedy("Set those changes aside, and repeat the command", advice.Run("git stash --include-untracked"), advice.Run("git causal resend"), advice.Run("git stash pop"))
 	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
-		remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
-			tip, work.Commit, shellescape.Quote(follower))
+		remedy = advice.NewRemedy("Move your unpushed commits yourself, then repeat the command",
+			advice.Run("git rebase --onto", tip.String(), work.Commit.String(), follower))
 	}
-	return refusal.Refuse(refusal.CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
+	return advice.Refuse(refusal.CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
 }
 
 // moveLocalBranch also updates the worktree that has the branch checked out, if there is one.

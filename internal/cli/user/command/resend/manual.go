@@ -2,13 +2,13 @@ package resend
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -61,12 +61,12 @@ func (r *resender) listLostRetract(ctx context.Context, edits api.VoidedEdits) e
 	if err != nil || link.Void {
 		return err
 	}
-	command := explain.FormatRetractCommand(explain.RetractCommand{Branch: edits.Branch, Paths: edits.Paths})
+	command := explain.BuildRetractCommand(explain.RetractCommand{Branch: edits.Branch, Paths: edits.Paths})
 	if link.Revision == "" {
-		r.addRemaining("The server has lost your retract of %s, and that edit by %s too. If the edit is pushed again, retract it again.",
-			refusal.SummarizePaths(edits.Paths), explain.FormatName(edits.Author))
+		r.addRemaining(fmt.Sprintf("The server has lost your retract of %s, and that edit by %s too. If the edit is pushed again, retract it again.",
+			refusal.SummarizePaths(edits.Paths), explain.FormatName(edits.Author)))
 	} else {
-		r.addRemaining("The edit of %s that you had retracted is live again. If it is still not needed:  %s", refusal.SummarizePaths(edits.Paths), command)
+		r.addRemaining(advice.NewRemedy("The edit of "+refusal.SummarizePaths(edits.Paths)+" that you had retracted is live again. If it is still not needed", command))
 	}
 	return nil
 }
@@ -85,11 +85,11 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []localstate.Ref
 		return err
 	}
 	name, refspec := explain.FormatName(last.Ref), connection.FormatID(last.NewTip)+":"+last.Ref
-	summary := "The server has lost your push of " + last.NewTip.String()[:12] + " to " + name
+	summary := "The server has lost your push of " + last.NewTip.Abbreviate() + " to " + name
 	if last.NewTip.IsZero() {
 		summary = "The server has lost your deletion of " + name
 	} else if !last.RemovedTip.IsZero() {
-		summary = strings.Replace(summary, "push", "forced push", 1)
+		summary = "The server has lost your forced push of " + last.NewTip.Abbreviate() + " to " + name
 	}
 	graph := lostwork.NewCommitGraph(ctx, r.repo)
 	step := resend.FindManualStep(updates, tip, graph)
@@ -99,19 +99,19 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []localstate.Ref
 	switch step {
 	case resend.StepNone:
 	case resend.StepPush:
-		r.addRemaining("%s. To repeat it:  %s", summary, shellescape.QuoteCommand([]string{"git", "push", r.repo.Remote, refspec}))
+		r.addRemaining(advice.NewRemedy(summary+". To repeat it", advice.Run("git push", r.repo.Remote, refspec)))
 	case resend.StepReplace:
-		formatCommand := func(newTip oid.ID) string {
+		buildCommand := func(newTip oid.ID) advice.Script {
 			lease := "--force-with-lease=" + last.Ref + ":" + tip.String()
-			return shellescape.QuoteCommand([]string{"git", "push", lease, r.repo.Remote, connection.FormatID(newTip) + ":" + last.Ref})
+			return advice.Run("git push").WithArguments(lease, r.repo.Remote, connection.FormatID(newTip)+":"+last.Ref)
 		}
-		r.addRemaining("%s, which is at %.12s again. Unless someone has put that back on purpose:  %s", summary, tip, formatCommand(last.NewTip))
+		r.addRemaining(advice.NewRemedy(summary+", which is at "+tip.Abbreviate()+" again. Unless someone has put that back on purpose", buildCommand(last.NewTip)))
 		// A branch that has a retracted version of a file cannot lock it.
 		if base := graph.FindMergeBase(tip, last.NewTip); last.IsBranch() && !base.IsZero() && base != last.NewTip {
-			r.addRemaining("If that needs a lock that you cannot get, only remove the old commits, and then lock and submit:  %s", formatCommand(base))
+			r.addRemaining(advice.NewRemedy("If that needs a lock that you cannot get, only remove the old commits, and then lock and submit", buildCommand(base)))
 		}
 	case resend.StepReview:
-		r.addRemaining("%s, which is at %.12s now. A repetition would remove newer work too, so check it and revert what is not needed.", summary, tip)
+		r.addRemaining(summary + ", which is at " + tip.Abbreviate() + " now. A repetition would remove newer work too, so check it and revert what is not needed.")
 	}
 	return graph.Err
 }
@@ -149,11 +149,11 @@ func (r *resender) listUnrecordedRefs(ctx context.Context, missing []lostwork.Mi
 	isMissing, err := positions.FindMissingRevisions(ctx, r.server.Client, queries)
 	for _, query := range queries {
 		if branch, isBranch := strings.CutPrefix(query.Ref, api.BranchRefPrefix); isMissing[query] && isBranch {
-			r.addRemaining("The server lacks commits of local branch %s, which count as unpushed work. To send them:  "+
-				"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
+			r.addRemaining(advice.NewRemedy("The server lacks commits of local branch "+explain.FormatName(branch)+", which count as unpushed work. To send them",
+				advice.Run("git switch", branch), advice.Run("git causal submit")))
 		} else if isMissing[query] {
-			r.addRemaining("The server lacks this clone's %s. If it had that tag before the restore:  %s",
-				explain.FormatName(query.Ref), shellescape.QuoteCommand([]string{"git", "push", r.repo.Remote, query.Ref}))
+			r.addRemaining(advice.NewRemedy("The server lacks this clone's "+explain.FormatName(query.Ref)+". If it had that tag before the restore",
+				advice.Run("git push", r.repo.Remote, query.Ref)))
 		}
 	}
 	return err

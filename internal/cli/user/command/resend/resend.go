@@ -6,9 +6,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/carry"
@@ -69,6 +69,8 @@ type Result struct {
 	Repeated []RepeatedPush `json:"repeated"`
 	// Remaining describes what the server lacks, or has again, and was left to the user.
 	Remaining []string `json:"remaining"`
+	// Remedies are the commands that Remaining names.
+	Remedies []api.Remedy `json:"remedies,omitempty"`
 }
 
 // RepeatedPush is a lost push that the server has accepted again.
@@ -90,8 +92,10 @@ type resender struct {
 	manualTips map[string]oid.ID
 }
 
-func (r *resender) addRemaining(format string, arguments ...any) {
-	r.result.Remaining = append(r.result.Remaining, strings.Split(fmt.Sprintf(format, arguments...), "\n")...)
+// addRemaining adds parts, as in an advice.Message, to the result.
+func (r *resender) addRemaining(parts ...any) {
+	lines, remedies := advice.Message(parts).Render()
+	r.result.Remaining, r.result.Remedies = append(r.result.Remaining, lines...), append(r.result.Remedies, remedies...)
 }
 
 // Resend repeats the clone's lost fast-forwards exactly, each only on the tip that it replaced the first time. It publishes
@@ -105,7 +109,7 @@ func (s *sender) Resend(ctx context.Context, options Options) (Result, error) {
 	err := r.run(ctx)
 	if err != nil {
 		// A refusal replaces the result, and a repetition would not report these again.
-		notice.NotifyInfo(s.reporter, r.result.Describe()...)
+		notice.NotifyInfo(s.reporter, r.result.Describe())
 	}
 	return r.result, err
 }
@@ -118,7 +122,7 @@ func (r Result) Describe() []string {
 }
 
 func (r *resender) run(ctx context.Context) error {
-	if err := branches.RequireBranch(ctx, r.repo, "git causal resend"); err != nil {
+	if err := branches.RequireBranch(ctx, r.repo, advice.Run("git causal resend")); err != nil {
 		return err
 	}
 	_, isStale, err := r.server.ListScopes(ctx)

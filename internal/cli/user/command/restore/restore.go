@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -74,7 +75,7 @@ type RestoredFile struct {
 // uncommitted changes. It changes no file unless it can change all.
 func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptions) (Result, error) {
 	result := Result{Files: []RestoredFile{}, Locks: []api.Lock{}}
-	if err := branches.RequireBranch(ctx, r.repo, options.FormatCommand()); err != nil {
+	if err := branches.RequireBranch(ctx, r.repo, options.BuildCommand()); err != nil {
 		return result, err
 	}
 	if _, err := r.reconciler.Connect(ctx); err != nil {
@@ -123,7 +124,7 @@ func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptio
 		}
 		result.Locks = locked.Locks
 	}
-	return result, refusal.Refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
+	return result, advice.Refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
 }
 
 var abbreviatedIDPattern = regexp.MustCompile(`^[0-9a-f]{7,39}$`)
@@ -151,7 +152,7 @@ func (r *restorer) expandLoggedRevision(ctx context.Context, scope string, optio
 }
 
 func resolveRestoredRevision(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, name string) (oid.ID, error) {
-	notFound := refusal.Refuse(refusal.CodeUsage,
+	notFound := advice.Refuse(refusal.CodeUsage,
 		explain.FormatName(name)+" is no revision or branch. git causal log lists the revisions of a file.")
 	if id, err := oid.Parse(name); err == nil {
 		_, err := branches.FetchRevisions(ctx, repo, server, []api.Link{{Revision: id.String()}})
@@ -186,7 +187,7 @@ func parseRestoredPaths(repo *gitrepo.Repository, arguments []string, revision o
 	paths := make([]string, len(selectors))
 	for index, selector := range selectors {
 		if !selector.IsSingleFile() {
-			return nil, refusal.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
+			return nil, advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
 		}
 		owners, err := repo.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, repo.Head)
 		if err != nil {
@@ -210,7 +211,7 @@ func parseRestoreDestination(repo *gitrepo.Repository, argument string, assetCou
 		return "", nil
 	}
 	if assetCount != 1 {
-		return "", refusal.Refuse(refusal.CodeUsage, "--to takes the version of one file. Restore each file with its own command.")
+		return "", advice.Refuse(refusal.CodeUsage, "--to takes the version of one file. Restore each file with its own command.")
 	}
 	paths, err := parseRestoredPaths(repo, []string{argument}, repo.Head)
 	if err != nil {

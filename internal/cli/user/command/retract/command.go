@@ -110,5 +110,5 @@ func renderVoidedEdits(w *output.TextWriter, result Result) {
 	}
 	last := newest[len(newest)-1]
 	w.Printf("The work stays on the server, and git causal log lists each file's revisions.")
-	w.Printf("If you need a file back:  %s", explain.FormatRestoreCommand(last.Revision, last.Paths[0]))
+	w.PrintRemedy("If you need a file back", explain.BuildRestoreCommand(last.Revision, last.Paths[0]))
 }

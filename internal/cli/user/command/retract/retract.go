@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
@@ -89,21 +90,21 @@ func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (R
 			push.RecordRetract(r.store, r.reporter, result.Voided, options)
 			return result, err
 		}
-		return result, refusal.Refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
+		return result, advice.Refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
 	}
 	addedNotice := describeAddedFiles(ctx, r.server, r.reporter, chain)
 	chain, err = r.retractFile(ctx, chain, paths[0], options)
 	result.Chain, result.Voided = &chain, append(result.Voided, chain.Voided...)
 	if err == nil {
 		push.RecordRetract(r.store, r.reporter, result.Voided, options)
-		notice.NotifyInfo(r.reporter, addedNotice...)
+		notice.NotifyInfo(r.reporter, addedNotice)
 	}
 	return result, err
 }
 
 // describeAddedFiles offers the retract of the files that were added with the head of chain, if that is a delete
 // and no move. The offer is optional, so a failure gives no lines.
-func describeAddedFiles(ctx context.Context, server *connection.Connection, reporter notice.Reporter, chain api.Chain) []string {
+func describeAddedFiles(ctx context.Context, server *connection.Connection, reporter notice.Reporter, chain api.Chain) advice.Message {
 	var head api.Link
 	for _, link := range chain.Links {
 		if !link.Void {
@@ -119,11 +120,11 @@ func describeAddedFiles(ctx context.Context, server *connection.Connection, repo
 		return nil
 	}
 	added := statuses[0].Head.Added
-	command := explain.FormatRetractCommand(explain.RetractCommand{Branch: head.Branch, Paths: added})
-	return []string{
+	command := explain.BuildRetractCommand(explain.RetractCommand{Branch: head.Branch, Paths: added})
+	return advice.Message{
 		"The commit that deleted " + explain.FormatName(chain.Path) + " also added " + refusal.DescribePaths(added) +
 			", which is not retracted.",
-		"If that was a rename, void the new file too:  " + command,
+		advice.NewRemedy("If that was a rename, void the new file too", command),
 	}
 }
 
@@ -135,7 +136,7 @@ func parseRetractSelection(repo *gitrepo.Repository, options push.RetractOptions
 	}
 	for _, selector := range selectors {
 		if selector.Kind == pathspec.KindGlob {
-			return nil, false, refusal.Refuse(refusal.CodeUsage,
+			return nil, false, advice.Refuse(refusal.CodeUsage,
 				explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
 		}
 		paths = append(paths, cmp.Or(selector.Path, "."))
@@ -144,9 +145,9 @@ func parseRetractSelection(repo *gitrepo.Repository, options push.RetractOptions
 	isOneFile = !hasFilter && len(selectors) == 1 && selectors[0].IsSingleFile()
 	switch {
 	case !hasFilter && len(paths) == 0:
-		err = refusal.Refuse(refusal.CodeUsage, "Name a file, a directory, --branch or --user.")
+		err = advice.Refuse(refusal.CodeUsage, "Name a file, a directory, --branch or --user.")
 	case options.Revision != "" && !isOneFile:
-		err = refusal.Refuse(refusal.CodeUsage, "The option --revision needs one file, and no --branch or --user.")
+		err = advice.Refuse(refusal.CodeUsage, "The option --revision needs one file, and no --branch or --user.")
 	}
 	return paths, isOneFile, err
 }
@@ -207,8 +208,8 @@ func buildRetractRequest(chain api.Chain, path string, options push.RetractOptio
 		}
 	}
 	if options.Revision != "" && matchCount != 1 {
-		return request, refusal.Refuse(refusal.CodeUsage, explain.FormatName(options.Revision)+" does not name exactly one edit of "+explain.FormatName(path)+".",
-			"List its edits:  git causal log "+explain.QuotePaths(path))
+		return request, advice.Refuse(refusal.CodeUsage, explain.FormatName(options.Revision)+" does not name exactly one edit of "+explain.FormatName(path)+".",
+			advice.NewRemedy("List its edits", advice.Run("git causal log", path)))
 	}
 	return request, nil
 }

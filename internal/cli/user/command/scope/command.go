@@ -3,12 +3,13 @@ package scope
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
 	"causal.example/causal/internal/cli/user/workspace"
@@ -44,7 +45,7 @@ func newScopeCreateCommand(a *invocation.Invocation) *cobra.Command {
 	var trunk, startPoint string
 	render := func(w *output.TextWriter, scope api.Scope) {
 		w.Printf("Created scope %s with trunk %s.", scope.Name, scope.Trunk)
-		w.Printf("Work there:  git switch %s", explain.QuotePaths(scope.Trunk))
+		w.PrintRemedy("Work there", advice.Run("git switch", scope.Trunk))
 	}
 	command := &cobra.Command{
 		Use:   "create NAME",
@@ -122,7 +123,8 @@ func addPattern(patterns []api.ScopePattern, arguments []string) ([]api.ScopePat
 func removePattern(patterns []api.ScopePattern, arguments []string) ([]api.ScopePattern, error) {
 	index := findPattern(patterns, arguments[0])
 	if index < 0 {
-		return nil, api.Refusef(api.CodeNotFound, "There is no pattern %q.\nList the patterns:  git causal scope patterns", arguments[0])
+		return nil, advice.Refuse(api.CodeNotFound, fmt.Sprintf("There is no pattern %q.", arguments[0]),
+			advice.NewRemedy("List the patterns", advice.Run("git causal scope patterns")))
 	}
 	return slices.Delete(patterns, index, index+1), nil
 }

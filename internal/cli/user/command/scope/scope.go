@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
@@ -48,12 +49,12 @@ func CreateScope(ctx context.Context, repo *gitrepo.Repository, server *connecti
 		return scope, err
 	}
 	if slices.ContainsFunc(scopes.Scopes, func(other api.Scope) bool { return other.Name == name }) {
-		return scope, refusal.Refuse(api.CodeConflict, "Scope "+explain.FormatName(name)+" already exists.", "List the scopes:  git causal scope list")
+		return scope, advice.Refuse(api.CodeConflict, "Scope "+explain.FormatName(name)+" already exists.", advice.NewRemedy("List the scopes", advice.Run("git causal scope list")))
 	}
 	if existing, _, err := server.GetBranch(ctx, scope.Trunk); !branches.IsUnpushedBranch(existing, err) {
-		return scope, cmp.Or(err, error(refusal.Refuse(api.CodeConflict,
+		return scope, cmp.Or(err, error(advice.Refuse(api.CodeConflict,
 			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
-			"Name a new branch as the trunk:  git causal scope create "+explain.QuotePaths(name)+" --trunk BRANCH")))
+			advice.NewRemedy("Name a new branch as the trunk", advice.Run("git causal scope create", name).With("--trunk BRANCH")))))
 	}
 	commit, err := repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
 	if err != nil {
@@ -64,7 +65,7 @@ func CreateScope(ctx context.Context, repo *gitrepo.Repository, server *connecti
 		commit = cmp.Or(commit, repo.SharedBase)
 	}
 	if commit.IsZero() {
-		return scope, refusal.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
+		return scope, advice.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
 	}
 	if _, err := push.NewPusher(repo, server, store, reporter).Push(ctx, gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
 		return scope, err

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
@@ -69,6 +70,6 @@ func RenderSetup(w *output.TextWriter, result clonesetup.SetupResult) {
 			list += fmt.Sprintf(" and %d more", len(omitted)-output.MaxListedItems)
 		}
 		w.Printf("Not checked out: %s.", list)
-		w.Printf("Add a directory:  git causal download DIRECTORY")
+		w.PrintRemedy("Add a directory", advice.Run("git causal download DIRECTORY"))
 	}
 }

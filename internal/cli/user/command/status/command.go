@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -25,7 +26,11 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 		Use:   "status [PATH...]",
 		Short: "Say which changed or locked files are safe to edit and to push",
 		RunE: invocation.WithResult(a, render, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
-			return newInspector(clone.Repo, clone.Server, clone.Store, clone.Reporter).Status(ctx, paths)
+			result, err := newInspector(clone.Repo, clone.Server, clone.Store, clone.Reporter).Status(ctx, paths)
+			for index, file := range result.Files {
+				result.Files[index].NextArguments = file.NextCommand
+			}
+			return result, err
 		}),
 	}
 	invocation.AddAllFlag(command, &listsAll)
@@ -60,23 +65,23 @@ func renderFile(w *output.TextWriter, file filestate.FileReport, isOffline bool)
 	renderRemedy(w, file.Problem, file.NextCommand, isOffline)
 }
 
-func renderRemedy(w *output.TextWriter, problem, command string, isOffline bool) {
+func renderRemedy(w *output.TextWriter, problem string, command advice.Script, isOffline bool) {
 	if problem != "" {
 		w.Printf("  %s", problem)
 	}
 	switch {
-	case command == "":
-	case isOffline && strings.Contains(command, "git causal "):
-		w.Printf("  next, once you are connected:  %s", command)
+	case command == nil:
+	case isOffline && command.HasCommand("git causal"):
+		w.PrintRemedy("  next, once you are connected", command)
 	default:
-		w.Printf("  next:  %s", command)
+		w.PrintRemedy("  next", command)
 	}
 }
 
 // getNextCommand returns none for a carried delete, which leaves nothing to edit.
-func getNextCommand(file filestate.FileReport) string {
+func getNextCommand(file filestate.FileReport) advice.Script {
 	if file.State == filestate.StateCarried && file.IsDeleted {
-		return ""
+		return nil
 	}
 	return file.NextCommand
 }
@@ -88,14 +93,14 @@ func combineLockCommands(files []filestate.FileReport) []filestate.FileReport {
 	for index := range files {
 		file := &files[index]
 		file.NextCommand = getNextCommand(*file)
-		prefix := strings.TrimSuffix(file.NextCommand, explain.QuotePaths(file.Path))
-		if prefix == "git causal lock " || prefix == "git causal lock --sync " {
+		prefix := file.NextCommand.CutPath(file.Path).String()
+		if prefix == "git causal lock" || prefix == "git causal lock --sync" {
 			pathsByPrefix[prefix], lastIndexes[prefix] = append(pathsByPrefix[prefix], file.Path), index
-			file.NextCommand = ""
+			file.NextCommand = nil
 		}
 	}
 	for prefix, index := range lastIndexes {
-		files[index].NextCommand = prefix + explain.QuotePaths(pathsByPrefix[prefix]...)
+		files[index].NextCommand = advice.Run(prefix, pathsByPrefix[prefix]...)
 	}
 	return files
 }

@@ -2,9 +2,11 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/output"
@@ -17,7 +19,7 @@ const maxStatusEntries = 10
 type fileGroup struct {
 	files []filestate.FileReport
 	// commandPrefix is the command without the path, or empty if all files have the same command.
-	commandPrefix string
+	commandPrefix advice.Script
 }
 
 // groupFiles returns the groups that need a command first.
@@ -26,21 +28,20 @@ func groupFiles(files []filestate.FileReport) []*fileGroup {
 	var groups []*fileGroup
 	groupsByKey := map[groupKey]*fileGroup{}
 	for _, file := range files {
-		command, endsWithPath := strings.CutSuffix(getNextCommand(file), " "+explain.QuotePaths(file.Path))
-		takesPaths := strings.HasPrefix(command, "git causal lock") || command == "git causal rescue" || command == "git causal edit"
-		if !takesPaths {
-			command, endsWithPath = getNextCommand(file), false
+		command := getNextCommand(file)
+		prefix := command.CutPath(file.Path)
+		if prefix.HasCommand("git causal lock") || prefix.HasCommand("git causal rescue") || prefix.HasCommand("git causal edit") {
+			command = prefix
+		} else {
+			prefix = nil
 		}
-		key := groupKey{describeFile(file), file.Problem, command}
+		key := groupKey{describeFile(file), file.Problem, command.String()}
 		if groupsByKey[key] == nil {
 			groupsByKey[key] = &fileGroup{}
 			groups = append(groups, groupsByKey[key])
 		}
 		group := groupsByKey[key]
-		group.files = append(group.files, file)
-		if endsWithPath {
-			group.commandPrefix = command
-		}
+		group.files, group.commandPrefix = append(group.files, file), prefix
 	}
 	slices.SortStableFunc(groups, func(left, right *fileGroup) int { return cmp.Compare(left.getRank(), right.getRank()) })
 	return groups
@@ -80,12 +81,12 @@ func renderFileGroups(w *output.TextWriter, result Result) {
 			w.Printf("  newer edits: %s", explain.FormatList(slices.Compact(sources)))
 		}
 		command := getNextCommand(first)
-		if group.commandPrefix != "" {
-			command = group.commandPrefix + " " + explain.QuotePaths(paths...)
+		if group.commandPrefix != nil {
+			command = group.commandPrefix.With("", paths...)
 		}
 		renderRemedy(w, first.Problem, command, result.IsOffline)
 	}
 	if omittedCount > 0 {
-		w.Printf("Other files: %d. List every file:  git causal status --all", omittedCount)
+		w.PrintRemedy(fmt.Sprintf("Other files: %d. List every file", omittedCount), advice.Run("git causal status --all"))
 	}
 }

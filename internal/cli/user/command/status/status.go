@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -162,9 +163,9 @@ func (i *inspector) Status(ctx context.Context, arguments []string) (Result, err
 // markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
 func markReadOnlyFiles(repo *gitrepo.Repository, reports []filestate.FileReport) {
 	for index := range reports {
-		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == "" && snapshot.IsReadOnly(repo, report.Path) {
+		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == nil && snapshot.IsReadOnly(repo, report.Path) {
 			report.IsSafeToEdit, report.Problem = false, cmp.Or(report.Problem, "The file is read-only.")
-			report.NextCommand = "git causal edit " + explain.QuotePaths(report.Path)
+			report.NextCommand = advice.Run("git causal edit", report.Path)
 		}
 	}
 }
@@ -180,11 +181,11 @@ func (i *inspector) adviseDuringOperation(ctx context.Context, result Result) er
 		return err
 	}
 	isResolved := !slices.ContainsFunc(changes, snapshot.Change.IsUnmerged)
-	abortCommand, err := branches.FormatAbortCommand(ctx, i.repo)
+	abortCommand, err := branches.BuildAbortCommand(ctx, i.repo)
 	if err != nil {
 		return err
 	}
-	_, rebaseCure, err := rebasecheck.FindRebaseCure(ctx, i.repo, i.store)
+	_, rebaseRemedy, err := rebasecheck.FindRebaseRemedy(ctx, i.repo, i.store)
 	if err != nil {
 		return err
 	}
@@ -192,27 +193,27 @@ func (i *inspector) adviseDuringOperation(ctx context.Context, result Result) er
 		file := &result.Files[index]
 		isPlainLock := file.State == filestate.StateUnlocked && file.Change != changeset.ChangeNone && i.repo.Branch != ""
 		switch {
-		case file.NeedsRescue && rebaseCure != "":
-			file.NextCommand = rebaseCure
+		case file.NeedsRescue && rebaseRemedy != nil:
+			file.NextCommand = rebaseRemedy
 		case file.NeedsRescue && (file.HasStaleCommit || file.Change != changeset.ChangeUncommitted):
-			file.NextCommand = abortCommand + " && " + file.NextCommand
+			file.NextCommand = abortCommand.Then(file.NextCommand)
 		case file.State != filestate.StateConflict && !isPlainLock:
-			file.NextCommand = ""
+			file.NextCommand = nil
 		}
 		isResolved = isResolved && file.State != filestate.StateConflict
 	}
-	lines := []string{branches.DescribeUnfinished(operation)}
+	lines := advice.Message{branches.DescribeUnfinished(operation)}
 	switch {
 	case isResolved:
 		command, err := branches.GetContinueCommand(ctx, i.repo)
 		if err != nil {
 			return err
 		}
-		lines = append(lines, "Finish it:  "+command)
+		lines = append(lines, advice.NewRemedy("Finish it", command))
 	case result.IsOffline:
-		lines = append(lines, "To keep working offline, cancel it, which discards what you have resolved:  "+abortCommand)
+		lines = append(lines, advice.NewRemedy("To keep working offline, cancel it, which discards what you have resolved", abortCommand))
 	}
-	notice.NotifyInfo(i.reporter, lines...)
+	notice.NotifyInfo(i.reporter, lines)
 	return nil
 }
 

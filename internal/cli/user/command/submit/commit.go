@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -26,13 +27,13 @@ import (
 )
 
 func (s *submitter) commitForSubmit(ctx context.Context, options commandline.SubmitOptions) error {
-	if err := branches.RequireBranch(ctx, s.repo, options.FormatCommand()); err != nil {
+	if err := branches.RequireBranch(ctx, s.repo, options.BuildCommand()); err != nil {
 		return err
 	}
 	if options.Message == "" {
 		if len(options.Paths) > 0 && !options.Land {
-			return refusal.Refuse(refusal.CodeUsage, "Paths choose what to commit, which needs a message.",
-				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
+			return advice.Refuse(refusal.CodeUsage, "Paths choose what to commit, which needs a message.",
+				advice.NewRemedy("Add one", advice.Run("git causal submit -m", advice.ExampleMessage).With("", options.Paths...)))
 		}
 		return guard.RefuseCorruptions(ctx, s.repo, options, nil)
 	}
@@ -116,9 +117,9 @@ func refuseHalfMove(
 		return nil
 	}
 	options.Paths = slices.Concat(options.Paths, sliceutil.MapSlice(omitted, repo.GetRelativePath))
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"These paths have half of a move, without "+refusal.DescribePaths(omitted)+". Nothing was committed.",
-		"Submit both halves:  "+options.FormatCommitCommand())
+		advice.NewRemedy("Submit both halves", options.BuildCommitCommand()))
 }
 
 // refuseReplacedFiles refuses paths in a directory that has replaced a file whose delete is not selected.
@@ -137,9 +138,9 @@ func refuseReplacedFiles(repo *gitrepo.Repository, options commandline.SubmitOpt
 		return nil
 	}
 	options.Paths = slices.Concat(options.Paths, sliceutil.MapSlice(omitted, repo.GetRelativePath))
-	return refusal.Refuse(refusal.CodeLocalEdits,
+	return advice.Refuse(refusal.CodeLocalEdits,
 		"These paths need the delete of "+refusal.DescribePaths(omitted)+", which a directory has replaced. Nothing was committed.",
-		"Submit that with the whole directory:  "+options.FormatCommitCommand())
+		advice.NewRemedy("Submit that with the whole directory", options.BuildCommitCommand()))
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.
@@ -160,7 +161,7 @@ func stageSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter not
 	}
 	if len(stale) > 0 {
 		notice.NotifyInfo(reporter, "Left out, because its checkout lacks the commit that the branch records: submodule "+refusal.DescribePaths(stale),
-			"Update it:  git submodule update -- "+explain.QuotePathspecs(stale...),
+			advice.NewRemedy("Update it", advice.Run("git submodule update --").WithPathspecs(stale...)),
 			"To submit its current commit on purpose, stage it with git add first.")
 	}
 	return checkout.StageFiles(ctx, repo, updated)
@@ -183,7 +184,7 @@ func refuseUnmatched(ctx context.Context, repo *gitrepo.Repository, arguments []
 			return err
 		}
 		if !hasMatch {
-			return refusal.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", "List your changes:  git causal status")
+			return advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", advice.NewRemedy("List your changes", advice.Run("git causal status")))
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -37,7 +38,7 @@ type releasePlan struct {
 	// uncommittedCount counts the files with uncommitted changes, locked or not.
 	uncommittedCount int
 	// notices say why the submit keeps the lock of a pushed file.
-	notices []string
+	notices advice.Message
 	// isSaved reports whether the file of one of locks has been written since the plan was made.
 	isSaved func(path string) bool
 }
@@ -73,7 +74,7 @@ func (s *submitter) planRelease(
 		case lockset.IsHeldElsewhere(s.server, &lock):
 		case lockset.HasUncommittedChange(files, lock):
 			plan.isInPush, plan.hasUncommitted = false, true
-		case stashed[lock.ID] == "" && !keepsLocks && isPublished:
+		case stashed[lock.ID].Commands == nil && !keepsLocks && isPublished:
 			plan.locks = append(plan.locks, lock)
 		}
 	}
@@ -102,7 +103,7 @@ func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releas
 	committedPaths, err := repo.ListDifferentPaths(ctx, plannedHead, tip)
 	isCommitted := pathspec.MatchFiles(committedPaths)
 	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
-		isEdited := lockset.HasUncommittedChange(edited, lock) || stashed[lock.ID] != "" || slices.ContainsFunc(lockset.ListLockedPaths(lock), isCommitted)
+		isEdited := lockset.HasUncommittedChange(edited, lock) || stashed[lock.ID].Commands != nil || slices.ContainsFunc(lockset.ListLockedPaths(lock), isCommitted)
 		if isEdited {
 			plan.isInPush = false
 			plan.notices = append(plan.notices, explain.FormatName(lock.Path)+" was changed during the submit, so you keep its lock.")
@@ -123,8 +124,7 @@ func (s *submitter) keepLocksOfOtherBranches(ctx context.Context, plan *releaseP
 			plan.notices = append(plan.notices,
 				"Your branch "+explain.FormatName(branch)+" has another unpushed edit of "+
 					explain.FormatName(lock.Path)+", so you keep its lock.",
-				"If you still need that edit, continue there:  git switch "+explain.QuotePaths(branch)+
-					" && git causal status",
+				advice.NewRemedy("If you still need that edit, continue there", advice.Run("git switch", branch), advice.Run("git causal status")),
 			)
 		}
 	}
@@ -216,7 +216,7 @@ func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan re
 	default:
 		plan.locks = nil // The release is not confirmed, so the locks count as kept.
 	}
-	notice.NotifyInfo(s.reporter, plan.notices...)
+	notice.NotifyInfo(s.reporter, plan.notices)
 	isReleased := map[string]bool{}
 	for _, lock := range plan.locks {
 		isReleased[lock.ID] = true

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
@@ -140,9 +141,9 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 			}
 		}
 	case plan.hasUncommitted:
-		return result, refusal.Refuse(refusal.CodeUsage, "Your changes are not committed, so there is nothing to push.", commandline.CommitCure)
+		return result, advice.Refuse(refusal.CodeUsage, "Your changes are not committed, so there is nothing to push.", commandline.CommitRemedy)
 	case plan.uncommittedCount > 0:
-		notice.NotifyInfo(s.reporter, fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commandline.CommitCure)
+		notice.NotifyInfo(s.reporter, fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commandline.CommitRemedy)
 	}
 	if result.Revision == "" {
 		if err := s.planner.FinishEmptySubmit(ctx, submitted); err != nil {
@@ -280,7 +281,7 @@ func (s *submitter) pushSubmission(
 		return oid.Zero, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 	}
 	result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
-	notice.NotifyInfo(s.reporter, submitted.DescribeCarries()...)
+	notice.NotifyInfo(s.reporter, submitted.DescribeCarries())
 	return revision, nil
 }
 
@@ -325,8 +326,8 @@ func explainOfflineSubmit(err error, options commandline.SubmitOptions) error {
 	if !connection.IsOffline(err) {
 		return err
 	}
-	return refusal.Refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
-		"  "+err.Error(), "Once you are connected:  "+options.FormatCommand())
+	return advice.Refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
+		"  "+err.Error(), advice.NewRemedy("Once you are connected", options.BuildCommand()))
 }
 
 // assessSubmission is AssessChanges without the unedited carried files that submitted omits.
@@ -366,9 +367,9 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 		result.Path, result.Lock, result.MissingRevision = first.Path, first.Lock, first.MissingRevision
 	}
 	if hasUnpushableEdit {
-		return refusal.AddCommonCure(err, "Save the edits that cannot land:  git causal rescue")
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Save the edits that cannot land", advice.Run("git causal rescue")))
 	}
-	return refusal.AddCommonCure(err, "Lock them all:  git causal lock "+explain.QuotePaths(paths...))
+	return refusal.AddCommonRemedy(err, advice.NewRemedy("Lock them all", advice.Run("git causal lock", paths...)))
 }
 
 // explainConflict tells conflicts in unmergeable files, which need a rescue,
@@ -390,7 +391,7 @@ func (s *submitter) followSubmit(
 	if err != nil {
 		return err
 	}
-	notice.NotifyInfo(s.reporter, submission.DescribeWithheld(withheld)...)
+	notice.NotifyInfo(s.reporter, submission.DescribeWithheld(withheld))
 	if len(withheld) == 0 && privatebranch.HasPrivateBranch(s.repo, submitted.Local) {
 		background.Go(func() { _ = privatebranch.DropPrivateBranch(ctx, s.repo, s.server) }) // After a failure, a later command repeats it.
 	}

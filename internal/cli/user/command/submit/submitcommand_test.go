@@ -12,7 +12,7 @@ import (
 func TestRepeatedSubmitWithAMultilineMessageIsTranslated(t *testing.T) {
 	options := commandline.SubmitOptions{Message: "Fix it\r\n\nR&D asked", Paths: []string{"Old Town.umap"}}
 
-	actual := shell.RenderAdvice("Run:  "+options.FormatCommitCommand(), shell.Cmd)
+	actual := shell.RenderAdvice("Run:  "+options.BuildCommitCommand().String(), shell.Cmd)
 
 	require.Equal(t, `Run:  git causal submit -m "Fix it R&D asked" "Old Town.umap"`, actual)
 }

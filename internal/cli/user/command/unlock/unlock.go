@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -22,7 +23,6 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/privatebranch"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
@@ -108,7 +108,7 @@ func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) 
 	}
 	if len(edits) > 0 && !options.Force {
 		paths := sliceutil.MapSlice(locks, lockset.GetLockPath)
-		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(sliceutil.MapSlice(paths, u.repo.GetRelativePath)...)
+		force := advice.NewRemedy("Or release the locks anyway", advice.Run("git causal unlock --force", sliceutil.MapSlice(paths, u.repo.GetRelativePath)...))
 		return result, cmp.Or(guard.RefuseUnchosenPaths(ctx, u.repo, paths, force), filestate.RefuseLockedEdits(u.repo, locks, edits))
 	}
 	if len(foreign) > 0 {
@@ -192,7 +192,7 @@ func (u *unlocker) selectLocksToRelease(
 	if len(kept) > 0 {
 		notice.NotifyInfo(u.reporter, fmt.Sprintf("Locks that were kept, because they belong to another working copy: %d", len(kept)),
 			"  "+explain.FormatName(kept[0].Path)+" is locked in "+explain.DescribeWorkingCopy(kept[0].WorkingCopy),
-			"See them all:  git causal status")
+			advice.NewRemedy("See them all", advice.Run("git causal status")))
 	}
 	return locks, nil
 }
@@ -242,8 +242,8 @@ func findForeignLocks(ctx context.Context, server *connection.Connection, report
 		}
 		name := explain.FormatName(selector.Path)
 		if wasOffline {
-			return nil, refusal.Refuse(api.CodeUnavailable, "You are offline, and this clone knows of no lock of yours on "+name+".",
-				"Once you are connected:  git causal unlock "+explain.QuotePaths(selector.Path))
+			return nil, advice.Refuse(api.CodeUnavailable, "You are offline, and this clone knows of no lock of yours on "+name+".",
+				advice.NewRemedy("Once you are connected", advice.Run("git causal unlock", selector.Path)))
 		}
 		locks, _, err := server.ListLocks(ctx, client.LockFilter{Scope: scope, Path: selector.Path})
 		switch {
@@ -254,8 +254,8 @@ func findForeignLocks(ctx context.Context, server *connection.Connection, report
 		case isForced:
 			lockIDs = append(lockIDs, locks[0].ID)
 		default:
-			refusal := refusal.Refuse(api.CodeHeld, name+" is locked by "+locks[0].Owner.Name+", not by you.",
-				"An admin can release it:  git causal unlock --force --reason TEXT "+explain.QuotePaths(selector.Path))
+			refusal := advice.Refuse(api.CodeHeld, name+" is locked by "+locks[0].Owner.Name+", not by you.",
+				advice.NewRemedy("An admin can release it", advice.Run("git causal unlock --force --reason TEXT", selector.Path)))
 			refusal.Path, refusal.Lock = selector.Path, &locks[0]
 			return nil, refusal
 		}
