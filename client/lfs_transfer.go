@@ -130,7 +130,7 @@ func (c *Client) repeatAttempts(ctx context.Context, operation Operation, transf
 		if failureCount++; failureCount == maxFailureCount {
 			return err
 		}
-		if IsRetryable(err) && timing.Sleep(ctx, initialTransferDelay<<(failureCount-1)) {
+		if IsRetryable(err) && timing.Sleep(ctx, max(initialTransferDelay<<(failureCount-1), api.GetRetryDelay(err))) {
 			continue
 		}
 		if !current.simplifyAfter(err) {

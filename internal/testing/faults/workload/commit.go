@@ -1,12 +1,8 @@
 package workload
 
 import (
-	"bytes"
-	"context"
 	"time"
 
-	"causal.example/causal/client"
-	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/bench/repogen"
@@ -33,20 +29,3 @@ func newCommit(pack *repogen.Pack, parent commit, subject string, edits []repoge
 }
 
 func (c commit) getContent(path string) string { return c.tree.FindBlob(path).String() }
-
-// asset is an LFS object with its pointer file.
-type asset struct {
-	content []byte
-	object  client.Object
-	pointer []byte
-}
-
-func newAsset(text string) asset {
-	content := []byte(text + "\n")
-	identity := client.HashObject(content)
-	return asset{content, identity, lfspointer.Pointer{OID: identity.OID, Size: identity.Size}.Encode()}
-}
-
-func (a asset) upload(ctx context.Context, replicaClient *client.Client) error {
-	return replicaClient.UploadObject(ctx, a.object, bytes.NewReader(a.content))
-}

@@ -44,9 +44,9 @@ type change struct {
 // newEdit returns a child of parent that gives a file new content.
 func (s *session) newEdit(parent commit, path string) *change {
 	id := s.newID()
-	edit := &change{asset: new(newAsset(id))}
+	edit := &change{asset: new(s.newEditedAsset(id))}
 	blob := edit.pack.AddBlob(edit.asset.pointer)
-	s.objects.Store(blob.String(), edit.asset.object)
+	s.objects.Store(blob.String(), *edit.asset)
 	edits := []repogen.Edit{{Path: path, Blob: blob}}
 	if s.isDrawn(0.01) {
 		var text []byte
@@ -85,6 +85,9 @@ func (s *session) newPushRequest(kind history.Kind, name string, oldTip oid.ID, 
 	return request{template, func(ctx context.Context, operation *history.Operation) error {
 		if change.asset != nil {
 			err := change.asset.upload(ctx, s.getClient())
+			if err == nil && change.asset.isLarge {
+				s.lastLargeAsset.Store(&asset{text: change.asset.text, isLarge: true, object: change.asset.object})
+			}
 			if operation.UploadEnd = s.GetTime(); err != nil {
 				if code := api.GetCode(err); code == api.CodeOutcomeUnknown {
 					return api.Refusef(api.CodeUnavailable, "upload: %v", err) // The push was not sent.

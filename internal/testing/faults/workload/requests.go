@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -242,10 +241,10 @@ func (s *session) retractHead(ctx context.Context, filePath string, head history
 func (s *session) newDownloadRequest(filePath, content string) request {
 	template := history.Operation{Kind: history.KindDownload, Files: []history.File{{Path: filePath, Content: content}}}
 	return request{template, func(ctx context.Context, _ *history.Operation) error {
-		object, isKnown := s.objects.Load(content)
+		pushed, isKnown := s.objects.Load(content)
 		if !isKnown {
 			return errors.New("no client has pushed content " + content)
 		}
-		return s.getClient().DownloadObject(ctx, object.(client.Object), io.Discard)
+		return pushed.(asset).download(ctx, s.getClient(), s.scratchDirectory)
 	}}
 }

@@ -78,8 +78,10 @@ type Workload struct {
 	start           time.Time
 	nextID          atomic.Int64
 
-	// objects maps a content to the client.Object that it points to.
+	// objects maps a content to the asset that it points to.
 	objects sync.Map
+	// lastLargeAsset is the base of the next large asset.
+	lastLargeAsset atomic.Pointer[asset]
 	// usedFiles has a fileKey for each file that a request has named.
 	usedFiles sync.Map
 	// grantedLocks maps the id of each granted lock to its path.
@@ -108,7 +110,7 @@ func New(ctx context.Context, options Options) (_ *Workload, err error) {
 	w := &Workload{
 		options:         options,
 		name:            "faults-" + strings.ToLower(rand.Text()[:4]),
-		httpClient:      &http.Client{Transport: client.NewTransport()},
+		httpClient:      &http.Client{Transport: cuttingTransport{client.NewTransport()}},
 		generationCount: int(options.Duration/generationDuration) + 2,
 	}
 	var header history.Header
