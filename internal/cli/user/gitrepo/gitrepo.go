@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -70,6 +71,10 @@ type Repository struct {
 	FetchBlobs func(ids []oid.ID) error
 	// Observations has the working files that were hashed or written.
 	Observations worktree.Observations
+	// DownloadLFS, if set, stores the LFS objects that are the keys of bases. Each value is an earlier version, or zero.
+	DownloadLFS func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error
+	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
+	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
 	// Drafts caches, by commit, what package snapshot derives from it.
 	Drafts sync.Map
 

@@ -17,8 +17,6 @@ func (c Cache) DownloadCheckout(ctx context.Context, source, target oid.ID) erro
 	if err != nil {
 		return err
 	}
-	pointers := pointerSet{}
-	pointers.addFiles(files)
-	_, err = c.downloadObjects(ctx, pointers)
+	_, err = c.downloadFiles(ctx, files)
 	return err
 }

@@ -37,11 +37,11 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 		return 0, err
 	}
 	followed = slices.DeleteFunc(followed, func(tip oid.ID) bool { return !isPrefetched[tip] })
-	pointers, err := c.listSwitchObjects(ctx, cone, followed)
+	files, err := c.listSwitchFiles(ctx, cone, followed)
 	if err != nil {
 		return 0, err
 	}
-	return c.downloadObjects(ctx, pointers)
+	return c.downloadFiles(ctx, files)
 }
 
 func (c Cache) isSmudgeSkipped() bool {
@@ -98,9 +98,7 @@ func (c Cache) ReplacePlaceholders(ctx context.Context, files []gitrepo.File) (D
 	if err != nil {
 		return result, err
 	}
-	pointers := pointerSet{}
-	pointers.addFiles(placeholders)
-	if result.ObjectCount, err = c.downloadObjects(ctx, pointers); err != nil {
+	if result.ObjectCount, err = c.downloadFiles(ctx, placeholders); err != nil {
 		return result, err
 	}
 	result.ReplacedPaths, err = checkout.ReplacePlaceholders(ctx, c.WorkingCopy, placeholders)

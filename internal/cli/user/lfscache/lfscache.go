@@ -8,16 +8,14 @@ package lfscache
 
 import (
 	"context"
-	"io"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfstransfer"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/git/lfspointer"
@@ -29,16 +27,13 @@ const (
 	// all of them. Above it, other teams' LFS objects would dominate every fetch.
 	MaxFollowedBranches = 16
 
-	batchSize           = 10_000
-	downloadConcurrency = 8
+	batchSize = 10_000
 )
 
 // Cache is the contents of one working copy's files.
 type Cache struct {
 	WorkingCopy *gitrepo.Repository
 	Server      *client.Client
-	// StartTransfer shows how much of totalSize bytes was written to counter, until finish is called.
-	StartTransfer func(label string, totalSize int64) (counter io.Writer, finish func())
 }
 
 type pointerSet map[lfspointer.Pointer]bool
@@ -68,8 +63,8 @@ func (c Cache) listTips(ctx context.Context, fetchedTips map[string]oid.ID) (all
 	return all, followed, nil
 }
 
-// listSwitchObjects returns the objects that a switch from HEAD to any of tips, and back, checks out.
-func (c Cache) listSwitchObjects(ctx context.Context, cone pathspec.Cone, tips []oid.ID) (pointerSet, error) {
+// listSwitchFiles returns the versions that a switch from HEAD to any of tips, and back, checks out.
+func (c Cache) listSwitchFiles(ctx context.Context, cone pathspec.Cone, tips []oid.ID) ([]lfsfiles.PointerFile, error) {
 	files, err := gittransfer.ListCheckoutFiles(c.WorkingCopy, cone, c.WorkingCopy.Head, tips...)
 	if err != nil {
 		return nil, err
@@ -81,10 +76,7 @@ func (c Cache) listSwitchObjects(ctx context.Context, cone pathspec.Cone, tips [
 		}
 		files = append(files, replaced...)
 	}
-	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, c.WorkingCopy, files)
-	pointers := pointerSet{}
-	pointers.addFiles(pointerFiles)
-	return pointers, err
+	return lfsfiles.SelectPointerFiles(ctx, c.WorkingCopy, files)
 }
 
 // findOnServer returns those of pointers whose objects the server offers for download.
@@ -121,26 +113,25 @@ func selectInBatches(
 	return isSelected, nil
 }
 
-// downloadObjects stores those of pointers that the clone lacks and the server has, and returns their number.
-func (c Cache) downloadObjects(ctx context.Context, pointers pointerSet) (int, error) {
-	store := lfsfiles.GetLFSStore(c.WorkingCopy)
-	available, err := c.findOnServer(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(pointers)), store.HasObject))
+// downloadFiles stores those objects of files that the clone lacks and the server has, and returns their number.
+func (c Cache) downloadFiles(ctx context.Context, files []lfsfiles.PointerFile) (int, error) {
+	bases, err := lfsfiles.FindDownloadBases(ctx, c.WorkingCopy, files)
 	if err != nil {
 		return 0, err
 	}
-	var totalSize int64
-	for pointer := range available {
-		totalSize += pointer.Size
+	return c.GetTransfers().Download(ctx, lfstransfer.ListRequests(bases))
+}
+
+// Upload sends the LFS objects that a push of tips needs.
+func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
+	requests, err := lfsfiles.ListUnpushedObjects(ctx, c.WorkingCopy, tips...)
+	if err != nil {
+		return err
 	}
-	counter, finish := c.StartTransfer("Downloading", totalSize)
-	defer finish()
-	downloads, ctx := errgroup.WithContext(ctx)
-	downloads.SetLimit(downloadConcurrency)
-	for pointer := range available {
-		download := func(file io.Writer) error {
-			return c.Server.DownloadObject(ctx, client.Object(pointer), io.MultiWriter(file, counter))
-		}
-		downloads.Go(func() error { return store.AddObject(pointer, download) })
-	}
-	return len(available), downloads.Wait()
+	return c.GetTransfers().Upload(ctx, requests)
+}
+
+// GetTransfers connects the working copy's store with the server.
+func (c Cache) GetTransfers() lfstransfer.Transfers {
+	return lfstransfer.Transfers{Store: lfsfiles.GetLFSStore(c.WorkingCopy), Server: c.Server, StartProgress: c.WorkingCopy.StartProgress}
 }

@@ -72,13 +72,13 @@ func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	isNeeded, err := c.listSwitchObjects(ctx, cone, followed)
+	switched, err := c.listSwitchFiles(ctx, cone, followed)
 	if err != nil {
 		return nil, err
 	}
-	isNeeded.addFiles(unpushed)
 	replaced, err := c.listReplacedFiles(ctx)
-	isNeeded.addFiles(replaced)
+	isNeeded := pointerSet{}
+	isNeeded.addFiles(slices.Concat(unpushed, switched, replaced))
 	return isNeeded, err
 }
 

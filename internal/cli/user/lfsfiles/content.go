@@ -3,10 +3,8 @@ package lfsfiles
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -16,7 +14,7 @@ import (
 )
 
 // ReadContent passes to consume the content that a checkout of blob would write, unless that has more than maxSize
-// bytes. It streams the content, and starts a process only to download it. consume must not call methods of c.
+// bytes. It streams the content, and downloads it if necessary.
 func ReadContent(ctx context.Context, repo *gitrepo.Repository, blob oid.ID, maxSize int64, consume func(io.Reader) error) error {
 	var pointer lfspointer.Pointer
 	var text []byte
@@ -37,13 +35,13 @@ func ReadContent(ctx context.Context, repo *gitrepo.Repository, blob oid.ID, max
 	if err != nil || !isPointer || pointer.Size > maxSize || pointer.Size == 0 {
 		return err
 	}
+	if err := DownloadFiles(ctx, repo, []PointerFile{{Pointer: pointer}}); err != nil {
+		return err
+	}
 	if lfspointer.HasExtensions(text) {
 		return readSmudgedContent(ctx, repo, text, maxSize, consume)
 	}
-	if err := downloadLFSObject(ctx, repo, pointer); err != nil {
-		return err
-	}
-	file, err := os.Open(GetLFSStore(repo).GetPath(pointer))
+	file, err := GetLFSStore(repo).OpenObject(pointer)
 	if err != nil {
 		return err
 	}
@@ -76,20 +74,6 @@ func ReadSmallFile(ctx context.Context, repo *gitrepo.Repository, file gitrepo.F
 		return err
 	})
 	return content, err
-}
-
-// downloadLFSObject puts an object into the clone's LFS storage, unless it is there.
-func downloadLFSObject(ctx context.Context, repo *gitrepo.Repository, pointer lfspointer.Pointer) error {
-	if GetLFSStore(repo).HasObject(pointer) || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	command := WithSmudge(repo.Git).NewCommand("lfs", "smudge")
-	var output strings.Builder
-	command.Stdin, command.Stderr = bytes.NewReader(pointer.Encode()), &output
-	if err := command.Run(); err != nil {
-		return fmt.Errorf("download LFS object %s: %w: %s", pointer.OID, err, output.String())
-	}
-	return nil
 }
 
 // PrefetchFiles downloads the blobs of files in one request, if this is a partial clone. Git would send one each.

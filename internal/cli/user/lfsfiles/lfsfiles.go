@@ -2,89 +2,23 @@
 package lfsfiles
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 
-	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
 
-// LFSStore is the directory in which Git LFS keeps a clone's objects.
-type LFSStore struct{ Directory string }
-
 // GetLFSStore returns the store that lfs.storage names.
-func GetLFSStore(repo *gitrepo.Repository) LFSStore {
-	directory := cmp.Or(repo.Config.Get("lfs.storage"), "lfs")
-	if !filepath.IsAbs(directory) {
-		directory = filepath.Join(repo.CommonDirectory, directory)
-	}
-	return LFSStore{directory}
-}
-
-func (s LFSStore) GetPath(pointer lfspointer.Pointer) string {
-	return filepath.Join(s.Directory, "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)
-}
-
-// HasObject reports whether the store has pointer's object.
-func (s LFSStore) HasObject(pointer lfspointer.Pointer) bool {
-	_, err := os.Stat(s.GetPath(pointer))
-	return err == nil
-}
-
-// OpenObject opens pointer's object for reading.
-func (s LFSStore) OpenObject(pointer lfspointer.Pointer) (*os.File, error) {
-	return os.Open(s.GetPath(pointer))
-}
-
-// ListObjects returns all objects in the store.
-func (s LFSStore) ListObjects() ([]lfspointer.Pointer, error) {
-	var pointers []lfspointer.Pointer
-	err := filepath.WalkDir(filepath.Join(s.Directory, "objects"), func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || !lfspointer.IsValidOID(entry.Name()) {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil {
-			pointers = append(pointers, lfspointer.Pointer{OID: entry.Name(), Size: info.Size()})
-		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return pointers, err
-}
-
-// AddObject stores what write produces as pointer's object, unless write fails.
-func (s LFSStore) AddObject(pointer lfspointer.Pointer, write func(io.Writer) error) error {
-	path, temporaryDirectory := s.GetPath(pointer), filepath.Join(s.Directory, "tmp")
-	if err := errors.Join(os.MkdirAll(temporaryDirectory, 0o777), os.MkdirAll(filepath.Dir(path), 0o777)); err != nil {
-		return err
-	}
-	file, err := os.Create(filepath.Join(temporaryDirectory, pointer.OID+"-"+strconv.Itoa(os.Getpid())))
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Close()); err != nil {
-		return err
-	}
-	return atomicfile.Rename(file.Name(), path)
-}
-
-// RemoveObject deletes pointer's object.
-func (s LFSStore) RemoveObject(pointer lfspointer.Pointer) error {
-	return os.Remove(s.GetPath(pointer))
+func GetLFSStore(repo *gitrepo.Repository) lfsstore.Store {
+	return lfsstore.New(repo.CommonDirectory, repo.Config.Get("lfs.storage"))
 }
 
 // PointerFile is a version of a file whose blob is an LFS pointer.

@@ -39,6 +39,15 @@ type Request struct {
 	Base lfspointer.Pointer
 }
 
+// ListRequests returns a request for each object, which are the keys of bases.
+func ListRequests(bases map[lfspointer.Pointer]lfspointer.Pointer) []Request {
+	requests := make([]Request, 0, len(bases))
+	for pointer, base := range bases {
+		requests = append(requests, Request{pointer, base})
+	}
+	return requests
+}
+
 // Upload sends those objects of the store that the server lacks, starting them in the order of requests.
 func (t Transfers) Upload(ctx context.Context, requests []Request) error {
 	requests = removeDuplicates(requests)

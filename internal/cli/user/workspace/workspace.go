@@ -16,13 +16,16 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfstransfer"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -71,6 +74,10 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	}
 	clone := &Workspace{Repo: repo, Server: server, Store: localstate.NewStore(repo.CommonDirectory), Reporter: reporter}
 	repo.FetchBlobs = func(ids []oid.ID) error { return gittransfer.FetchBlobs(ctx, repo, ids) }
+	repo.StartProgress = reporter.StartTransfer
+	repo.DownloadLFS = func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error {
+		return lfscache.Cache{WorkingCopy: repo, Server: server.Client}.GetTransfers().DownloadAll(ctx, lfstransfer.ListRequests(bases))
+	}
 	repo.MayRewind = func(ctx context.Context, branch string) (bool, error) {
 		return mayRewindTrackingRef(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, branch)
 	}
