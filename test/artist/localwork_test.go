@@ -2,18 +2,42 @@ package artist_test
 
 import (
 	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 )
 
-// runDuringUpload runs git-causal with a git that runs action before it lists the LFS objects to upload.
-func (a artist) runDuringUpload(action string, arguments ...string) error {
-	script := "#!/bin/sh\ncase \"$*\" in log*--topo-order*--stdin*) " + action + " ;; esac\nexec \"$REAL_GIT\" \"$@\"\n"
-	_, err := a.withGitWrapper(script).TryRun("git-causal", arguments...)
+// runDuringUpload runs git-causal through a proxy that calls action before it forwards the first upload of an LFS object.
+func (a artist) runDuringUpload(action func(*os.Process, *http.Request), arguments ...string) error {
+	started := make(chan *os.Process, 1)
+	var once sync.Once
+	forwarder := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0)}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/info/lfs/objects/") {
+			once.Do(func() { action(<-started, request) })
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	a.RunGit("config", "http.proxy", proxy.URL)
+	defer a.goOnline()
+	command := a.NewCommand(a.t.Context(), "git-causal", arguments...)
+	require.NoError(a.t, command.Start())
+	started <- command.Process
+	err := command.Wait()
+	require.Empty(a.t, started, "git-causal uploaded nothing")
 	return err
 }
 
@@ -24,7 +48,10 @@ func TestSubmitKeepsTheLockOfAFileSavedDuringTheUpload(t *testing.T) {
 	bob.WriteFile(harbor, "first save")
 	bob.WriteFile(docks, "docks v1")
 
-	require.NoError(t, bob.runDuringUpload("printf second >"+harbor, "submit", "-m", "Edit both"))
+	save := func(*os.Process, *http.Request) {
+		assert.NoError(t, os.WriteFile(bob.GetPath(harbor), []byte("second"), 0o666))
+	}
+	require.NoError(t, bob.runDuringUpload(save, "submit", "-m", "Edit both"))
 
 	bob.expectFile(harbor, "second")
 	studio.expectLocks(harbor + ":bob")
@@ -37,7 +64,12 @@ func TestInterruptedRescueLeavesNoCommitToSubmit(t *testing.T) {
 	bob.runCausal("lock", harbor)
 	bob.WriteFile(harbor, "experiment")
 
-	require.Error(t, bob.runDuringUpload("kill -INT $PPID; exit 130", "rescue", harbor))
+	interrupt := func(process *os.Process, upload *http.Request) {
+		assert.NoError(t, process.Signal(os.Interrupt))
+		_, _ = io.Copy(io.Discard, upload.Body) // net/http notices a closed connection only after the body.
+		<-upload.Context().Done()
+	}
+	require.Error(t, bob.runDuringUpload(interrupt, "rescue", harbor))
 	bob.edit(docks, "docks v1")
 
 	bob.expectOnlyChangeOnMain(oldTip, docks)

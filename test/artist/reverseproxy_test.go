@@ -236,7 +236,9 @@ func TestTraceOfLFSTransfersHasNoTokenAfterSetup(t *testing.T) {
 	traced := bob.withEnvironment("GIT_TRACE=" + tracePath)
 
 	traced.Run("sh", "-c", "rm -r .git/lfs/objects && git lfs fetch")
-	traced.edit(harbor, strings.Repeat("harbor v1", 1<<19)) // git causal leaves an upload of this size to git-lfs.
+	traced.edit(harbor, "harbor v1")
+	traced.CommitFile("Props/Barrel.uasset", "barrel v0")
+	traced.RunGit("lfs", "push", "origin", "main")
 
 	trace := bob.Run("cat", tracePath)
 	require.Contains(t, trace, `"download":`)
