@@ -10,30 +10,59 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/prefetch"
+	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
+// Result is the result of the command.
+type Result struct {
+	lfscache.DownloadResult
+	// PastVersionCount is the number of Git blobs that --history has downloaded. It is absent without that flag.
+	PastVersionCount *int `json:"past_version_count,omitempty"`
+}
+
 // NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	download := func(ctx context.Context, clone *workspace.Workspace, directories []string) (lfscache.DownloadResult, error) {
-		return Download(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, directories)
+	var includesHistory bool
+	download := func(ctx context.Context, clone *workspace.Workspace, directories []string) (result Result, err error) {
+		result.DownloadResult, err = Download(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, directories)
+		if err != nil || !includesHistory {
+			return result, err
+		}
+		selectors, err := selection.ParseSelectors(clone.Repo, directories)
+		if err != nil {
+			return result, err
+		}
+		paths := sliceutil.MapSlice(selectors, func(selector pathspec.Selector) string { return selector.Path })
+		blobCount, err := gittransfer.FetchPastBlobs(ctx, clone.Repo, paths)
+		result.PastVersionCount = &blobCount
+		return result, err
 	}
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "download [DIRECTORY...]",
 		Short: "Check out more directories, replace placeholders, and get files for offline work",
 		RunE:  invocation.WithResult(a, renderDownload, download),
 	}
+	command.Flags().BoolVar(&includesHistory, "history", false,
+		"also get every past version in the directories, or else in all, for git blame and git log -S; of LFS files only the pointers")
+	return command
 }
 
-func renderDownload(w *output.TextWriter, result lfscache.DownloadResult) {
+func renderDownload(w *output.TextWriter, result Result) {
 	w.Printf("Versions downloaded: %d. Placeholders replaced: %d.", result.ObjectCount, len(result.ReplacedPaths))
+	if result.PastVersionCount != nil {
+		w.Printf("Past versions downloaded: %d.", *result.PastVersionCount)
+	}
 }
 
 // Download checks out the directories that arguments name, replaces placeholders, and downloads what a switch to a followed branch needs.
