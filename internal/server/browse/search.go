@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -103,31 +104,54 @@ func (s *treeSearch) searchTree(id oid.ID, prefix string, heldBytes int64) error
 	if err != nil {
 		return err
 	}
+	// A file that does not match allocates nothing, because garbage makes the collector compete with lock requests.
+	key := []byte(filekey.FromPath(prefix))
+	prefixLength := len(key)
 	return visitEntries(content, func(entry object.TreeEntry) error {
-		entryPath, isDirectory := prefix+string(entry.Name), entry.Mode == object.ModeTree
-		if isDirectory {
-			entryPath += "/"
-		}
-		if entryPath < s.query.Cursor {
-			if isDirectory && strings.HasPrefix(s.query.Cursor, entryPath) {
-				return s.searchTree(entry.ID, entryPath, heldBytes+int64(len(content)))
+		isDirectory := entry.Mode == object.ModeTree
+		// Every entry after the first examined one is past the cursor.
+		if s.examinedCount == 0 {
+			if entryPath := formatEntryPath(prefix, entry); entryPath < s.query.Cursor {
+				if isDirectory && strings.HasPrefix(s.query.Cursor, entryPath) {
+					return s.searchTree(entry.ID, entryPath, heldBytes+int64(len(content)))
+				}
+				return nil
 			}
-			return nil
 		}
-		isMatch := !isDirectory && s.query.Words.MatchKey(filekey.FromPath(entryPath))
+		key = appendKey(key[:prefixLength], entry.Name)
+		isMatch := !isDirectory && !slices.ContainsFunc(s.query.Words, func(word string) bool { return !bytes.Contains(key, []byte(word)) })
 		if isMatch && len(s.result.Entries) == s.query.Limit || s.isPastDeadline(isDirectory) {
-			s.result.Cursor = entryPath
+			s.result.Cursor = formatEntryPath(prefix, entry)
 			return errSearchStopped
 		}
 		s.examinedCount++
 		if isDirectory {
-			return s.searchTree(entry.ID, entryPath, heldBytes+int64(len(content)))
+			return s.searchTree(entry.ID, formatEntryPath(prefix, entry), heldBytes+int64(len(content)))
 		}
 		if isMatch {
-			s.result.Entries = append(s.result.Entries, newEntry(entryPath, entry))
+			s.result.Entries = append(s.result.Entries, newEntry(formatEntryPath(prefix, entry), entry))
 		}
 		return nil
 	})
+}
+
+// formatEntryPath ends the path of a directory with "/", so that paths sort in Git's order.
+func formatEntryPath(prefix string, entry object.TreeEntry) string {
+	if entry.Mode == object.ModeTree {
+		return prefix + string(entry.Name) + "/"
+	}
+	return prefix + string(entry.Name)
+}
+
+// appendKey appends filekey.FromPath of name to key.
+func appendKey(key, name []byte) []byte {
+	if !filekey.IsASCII(name) || bytes.IndexByte(name, '\\') >= 0 {
+		return append(key, filekey.FromPath(string(name))...)
+	}
+	for _, character := range name {
+		key = append(key, filekey.LowerASCII(character))
+	}
+	return key
 }
 
 // isPastDeadline reads the clock before each directory, and seldom before a file.

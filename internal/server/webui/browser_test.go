@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -125,9 +126,9 @@ func (b *browser) tabTo(selector string) {
 	b.t.Fatalf("%d presses of Tab did not reach %s", maxPressCount, selector)
 }
 
-// pressKeys tabs to selector and types keys, which end in a page load with expectedStatus.
-func (b *browser) pressKeys(expectedStatus int, selector, keys string) {
+// pressKeys tabs to selector and types keys, which end in a successful page load.
+func (b *browser) pressKeys(selector, keys string) {
 	b.t.Helper()
 	b.tabTo(selector)
-	b.navigate(expectedStatus, chromedp.KeyEvent(keys))
+	b.navigate(http.StatusOK, chromedp.KeyEvent(keys))
 }

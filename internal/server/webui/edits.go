@@ -1,7 +1,6 @@
 package webui
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 const (
 	// Each dry run of a retract waits for a read barrier, which concurrent ones share.
 	parallelRetractCheckCount = 25
-	// retractCheckTimeout limits all dry runs of one page. The confirmation page checks the remaining edits.
-	retractCheckTimeout = 2 * time.Second
+	// retractCheckDuration is the time after which a page starts no dry run beyond that count. The confirmation page checks the other edits.
+	retractCheckDuration = 2 * time.Second
 )
 
 // editRow is a link with its commit's message and its content.
@@ -44,8 +43,7 @@ func (s *site) describeEdits(v *visit, rows []*editRow) error {
 
 // offerRetracts sets RetractLink or RetractRefusal from a dry run, because a lock, a later edit or the other half of a move can forbid a retract.
 func (s *site) offerRetracts(v *visit, rows []*editRow) error {
-	ctx, cancel := context.WithTimeout(v.ctx, retractCheckTimeout)
-	defer cancel()
+	deadline, checkCount := time.Now().Add(retractCheckDuration), 0
 	var group errgroup.Group
 	group.SetLimit(parallelRetractCheckCount)
 	for _, row := range rows {
@@ -53,14 +51,11 @@ func (s *site) offerRetracts(v *visit, rows []*editRow) error {
 			continue
 		}
 		row.RetractLink = formatLink("retract", "scope", row.Scope, "path", row.Path, "revision", row.Revision)
-		if ctx.Err() != nil {
+		if checkCount++; checkCount > parallelRetractCheckCount && time.Now().After(deadline) {
 			continue
 		}
 		group.Go(panics.Wrap(func() error {
-			_, err := s.Repo.Retracts.Retract(ctx, v.identity, api.RetractRequest{Scope: row.Scope, Path: row.Path, Revision: row.Revision, DryRun: true})
-			if ctx.Err() != nil {
-				return v.ctx.Err()
-			}
+			_, err := s.Repo.Retracts.Retract(v.ctx, v.identity, api.RetractRequest{Scope: row.Scope, Path: row.Path, Revision: row.Revision, DryRun: true})
 			if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
 				row.RetractLink, row.RetractRefusal = "", refusal.Message
 				return nil

@@ -45,10 +45,11 @@ func (s *site) showFiles(v *visit) error {
 }
 
 func (s *site) readFilesPage(v *visit, content *filesPage) error {
-	scopes, _, err := s.Repo.Scopes.ListScopes(v.ctx, v.identity)
+	scopes, isStale, err := s.Repo.Scopes.ListScopes(v.ctx, v.identity)
 	if err != nil {
 		return err
 	}
+	v.page.IsStale = isStale
 	for _, scope := range scopes.Scopes {
 		if !scope.Archived {
 			content.Trunks = append(content.Trunks, scope.Trunk)
@@ -147,7 +148,7 @@ func (s *site) describeEntries(v *visit, content *filesPage, entries []browse.En
 	if err != nil {
 		return nil, err
 	}
-	v.page.IsStale = isStale
+	v.page.IsStale = v.page.IsStale || isStale
 	for index, row := range checkedRows {
 		row.Status = &reply.Files[index]
 	}

@@ -53,10 +53,10 @@ func TestALeadFindsReviewsAndRetractsAnEditByKeyboard(t *testing.T) {
 
 	b := s.signIn("admin", s.getPageURL("b", "files"))
 	b.requireText(".file", "Content | .gitattributes | README.md")
-	b.pressKeys(http.StatusOK, "[name=q]", "TEXTURES"+kb.Enter)
+	b.pressKeys("[name=q]", "TEXTURES"+kb.Enter)
 	b.checkLayout("files")
 	b.requireText(".state", "Locked by bob | Free | Locked by bob Newer edit on "+branch+" | Needs no lock")
-	b.pressKeys(http.StatusOK, `.file[title$=".tif"]`, kb.Enter)
+	b.pressKeys(`.file[title$=".tif"]`, kb.Enter)
 	b.requireText(".message, tbody .size, tbody .action", message+" | 524 kB | Add the first files | 524 kB")
 	b.requireTextContains(".refusal", "bob")
 	testcluster.WaitUntil(t, "the previews have loaded", func() bool {
@@ -64,23 +64,23 @@ func TestALeadFindsReviewsAndRetractsAnEditByKeyboard(t *testing.T) {
 	})
 	b.checkLayout("edits")
 
-	b.pressKeys(http.StatusOK, "nav [href=locks]", kb.Enter)
+	b.pressKeys("nav [href=locks]", kb.Enter)
 	b.checkLayout("locks-long")
 	for range 2 {
 		b.tabTo("[type=checkbox]:not(:checked)")
 		require.NoError(t, chromedp.Do(b.ctx, chromedp.KeyEvent(" ")))
 	}
-	b.pressKeys(http.StatusOK, "#release-selected", kb.Enter)
+	b.pressKeys("#release-selected", kb.Enter)
 	b.checkLayout("release-many")
-	b.pressKeys(http.StatusOK, "[name=reason]", "On leave"+kb.Enter)
+	b.pressKeys("[name=reason]", "On leave"+kb.Enter)
 	b.requireText("[role=status], #lock-count", "The locks were released. | 0")
 
-	b.pressKeys(http.StatusOK, "nav [href=unlanded]", kb.Enter)
+	b.pressKeys("nav [href=unlanded]", kb.Enter)
 	b.checkLayout("unlanded-long")
-	b.pressKeys(http.StatusOK, ".action", kb.Enter)
+	b.pressKeys(".action", kb.Enter)
 	b.checkLayout("retract-image")
 	b.requireText(".message, .size, .download", message+" | 524 kB | Download")
-	b.pressKeys(http.StatusOK, "[name=reason]", "Too red"+kb.Enter)
+	b.pressKeys("[name=reason]", "Too red"+kb.Enter)
 	b.requireText("[role=status]", "The edits were retracted.")
 }
 

@@ -365,6 +365,11 @@ func TestReportsKeepOrOmitALockThatMayBeWithdrawn(t *testing.T) {
 
 			require.NotContains(t, getRows("alice"), "alice")
 			require.Contains(t, getRows("carol"), "alice")
+			for _, otherPageName := range []string{"files?q=harbor", "locks", "chain?path=" + mapPath} {
+				page := s.requireStatus(http.StatusOK, "admin", otherPageName, nil, nil)
+				require.Regexp(t, `(?s)cannot reach a majority.*Harbor`, page)
+				require.NotContains(t, page, `class="action"`, "%s offers an action without a majority", otherPageName)
+			}
 
 			cluster.Heal()
 			testcluster.WaitUntil(t, "the page shows alice her lock", func() bool { return strings.Contains(getRows("alice"), "alice") })
