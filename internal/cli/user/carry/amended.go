@@ -2,7 +2,6 @@ package carry
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -21,24 +20,19 @@ func (s Store) FollowAmends(ctx context.Context) (Store, error) {
 	if repo.Branch == "" || localstate.ReadPrivateBranch(repo).LocalBranch != repo.Branch {
 		return s, nil
 	}
-	reflog, err := repo.Git.Read(ctx, "log", "--walk-reflogs", "--ignore-missing", "--no-show-signature",
-		fmt.Sprint("--max-count=", maxWalkedCommits), "--format=%H %gs", api.BranchRefPrefix+repo.Branch, "--")
+	reflog, err := repo.ReadReflog(ctx, api.BranchRefPrefix+repo.Branch)
 	if err != nil {
 		return s, err
 	}
 	s.amendedRecordIDs = map[oid.ID]string{}
 	previousRecordID := ""
-	for _, line := range slices.Backward(slices.Collect(strings.Lines(reflog))) {
-		name, subject, _ := strings.Cut(line, " ")
-		id, err := oid.Parse(name)
-		if err != nil {
-			return s, err
-		}
+	for _, entry := range slices.Backward(reflog[:min(len(reflog), maxWalkedCommits)]) {
+		id := entry.Commit
 		commit, err := repo.ReadCommit(id)
 		if err != nil {
 			return s, err
 		}
-		if strings.HasPrefix(subject, "commit (amend):") {
+		if strings.HasPrefix(entry.Subject, "commit (amend):") {
 			s.amendedRecordIDs[id] = previousRecordID
 		}
 		if previousRecordID, err = s.findIntactRecord(id, commit); err != nil {

@@ -36,6 +36,7 @@ type format interface {
 	// read returns a Ref with a zero ID for an absent ref.
 	read(ctx context.Context, name string) (Ref, error)
 	list(ctx context.Context, prefix string) ([]Ref, error)
+	readLog(ctx context.Context, name string) ([]LogEntry, error)
 }
 
 // Store has the refs that one worktree sees. It is safe for concurrent use.

@@ -65,6 +65,24 @@ func TestRandomUpdatesReadAsInGit(t *testing.T) {
 	})
 }
 
+func TestReflogHasTheNewestEntryFirst(t *testing.T) {
+	runWithEachFormat(t, func(t *testing.T, repository gittest.Repository, isReftable bool) {
+		const name = "refs/heads/a/b"
+		first, second := repository.CommitAll(), repository.CommitAll()
+		require.NoError(t, refdb.Apply(t.Context(), repository.Git, "created: with spaces", refdb.Update{Name: name, New: first}))
+		require.NoError(t, refdb.Apply(t.Context(), repository.Git, "", refdb.Update{Name: name, New: second}))
+		store := openStore(repository, isReftable)
+
+		entries, err := store.ReadLog(t.Context(), name)
+
+		require.NoError(t, err)
+		require.Equal(t, []refdb.LogEntry{{Commit: second}, {Commit: first, Subject: "created: with spaces"}}, entries)
+		entries, err = store.ReadLog(t.Context(), "refs/heads/a")
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	})
+}
+
 func TestHeadAndPseudorefs(t *testing.T) {
 	runWithEachFormat(t, func(t *testing.T, repository gittest.Repository, isReftable bool) {
 		store := openStore(repository, isReftable)
