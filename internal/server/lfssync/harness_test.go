@@ -25,7 +25,7 @@ func startTestCluster(t *testing.T, storeNames string) *objecttest.Cluster[*test
 		shared := replica.NewDependencies()
 		service := New(Config{
 			Name: replica.Name, State: replica.State, Git: replica.GitStore, Blobs: replica.Store, Directories: shared.Directories,
-			Notes: shared.Notes, Peers: shared.Peers, Network: replica.Network, Jobs: shared.Jobs, Logger: replica.Logger,
+			Notes: shared.Notes, Peers: shared.Peers, Network: replica.Network, Jobs: shared.Jobs, Logger: replica.Logger, UploadQuota: 1 << 30,
 		})
 		replica.State.Subscribe(service.ObserveLFSEvent)
 		return &testReplica{Replica: replica, Dependencies: shared, Service: service, Store: replica.Store}

@@ -112,10 +112,12 @@ func (c *Codec) Receive(ctx context.Context, key blobstore.PartialKey, format Fo
 		return err
 	}
 	defer release()
-	if !format.IsResumable {
-		return put(ctx, content)
+	if format.IsResumable {
+		return c.Partials.Resume(ctx, key, format.Offset, content, put)
 	}
-	return c.Partials.Resume(ctx, key, format.Offset, content, put)
+	err = put(ctx, content)
+	c.Partials.DropIfDiskIsFull(err)
+	return err
 }
 
 // Decode returns the bytes of object from format.Offset on, which are valid until release.

@@ -93,6 +93,7 @@ func getFileSize(file *os.File) int64 {
 func (p *Partials) Resume(
 	ctx context.Context, key PartialKey, offset int64, rest io.Reader, put func(context.Context, io.Reader) error,
 ) (err error) {
+	defer func() { p.DropIfDiskIsFull(err) }()
 	prefix, prefixSize := p.findLongestPrefix(key)
 	if offset < 0 || offset > prefixSize {
 		return fmt.Errorf("%w: offset is %d, and it has %d bytes of LFS object %s", ErrPrefixMissing, offset, prefixSize, key.Object.ID)
@@ -135,8 +136,6 @@ func (p *Partials) finishPut(key PartialKey, received *os.File, putError error) 
 	_, isActive := p.active[received]
 	delete(p.active, received)
 	switch size := getFileSize(received); {
-	case diskspace.IsFull(putError):
-		p.dropIdle(func(PartialKey) bool { return true })
 	case putError == nil || size >= key.Object.Size:
 		// The whole content was either stored or wrong, and the prefix may be the cause.
 		p.dropIdle(func(other PartialKey) bool { return other == key })
@@ -196,6 +195,13 @@ func (p *Partials) LimitSize(kept PartialKey, maxSize int64) {
 		if maxSize -= p.idle[key].size; maxSize < 0 {
 			p.dropIdle(func(other PartialKey) bool { return other == key })
 		}
+	}
+}
+
+// DropIfDiskIsFull discards all prefixes if err reports a full disk. They have no names, so an admin could not free their space.
+func (p *Partials) DropIfDiskIsFull(err error) {
+	if diskspace.IsFull(err) {
+		p.Drop(func(PartialKey) bool { return true })
 	}
 }
 

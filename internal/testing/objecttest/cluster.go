@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -145,6 +146,8 @@ type FaultyStore struct {
 	StatDelay atomic.Int64
 	// IsUnreadable fails each read of an open object, as S3 does for a damaged one.
 	IsUnreadable atomic.Bool
+	// CutOffset, unless it is 0, is where the next Put or the next open object fails.
+	CutOffset atomic.Int64
 	// PostponesDeletes makes a Move copy the object and fail, as S3 does if its DELETE times out.
 	PostponesDeletes atomic.Bool
 	// StalledContent makes the store a bucket, whose PutGroup of that content lasts until StallEnd is closed.
@@ -170,6 +173,14 @@ func (s *FaultyStore) Stat(ctx context.Context, namespace string, id blobstore.I
 // Open implements blobstore.Store.
 func (s *FaultyStore) Open(ctx context.Context, namespace string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
 	content, size, err := s.Directory.Open(ctx, namespace, id)
+	if cutOffset := s.CutOffset.Swap(0); err == nil && cutOffset > 0 {
+		return blobstore.NewRangeReader(size, func(int64) (io.ReadCloser, error) {
+			return struct {
+				io.Reader
+				io.Closer
+			}{CutReader(content, cutOffset), content}, nil
+		}), size, nil
+	}
 	if err != nil || !s.IsUnreadable.Load() {
 		return content, size, err
 	}
@@ -210,7 +221,15 @@ func (s *FaultyStore) Put(ctx context.Context, namespace string, spool *blobstor
 		// Like a real store, it still fills the spool.
 		return errors.Join(ErrStoreDown, s.Directory.Put(ctx, "discarded", spool, body))
 	}
+	if cutOffset := s.CutOffset.Swap(0); cutOffset > 0 {
+		body = CutReader(body, cutOffset)
+	}
 	return s.Directory.Put(ctx, namespace, spool, body)
+}
+
+// CutReader returns the first size bytes of source, and then fails like a broken connection.
+func CutReader(source io.Reader, size int64) io.Reader {
+	return io.MultiReader(io.LimitReader(source, size), iotest.ErrReader(io.ErrClosedPipe))
 }
 
 // WaitUntil polls condition, and fails t after WaitTimeout.
