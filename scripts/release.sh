@@ -14,13 +14,20 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 cd "$source_directory"
 
+# "git causal --help" runs man, which searches the directory man beside each program on PATH.
+mkdir -p "$staging_directory/man/man1"
+{
+  printf '.TH GIT-CAUSAL 1\n.nf\n'
+  go run ./cmd/git-causal --help | sed -e 's/\\/\\e/g' -e 's/^/\\\&/'
+} >"$staging_directory/man/man1/git-causal.1"
+
 archives=()
 for platform in "${platforms[@]}"; do
   name=causal-${platform/\//-}
   programs=(./cmd/git-causal)
   [[ $platform == windows/* ]] || programs+=(./cmd/causald ./cmd/causal-bench)
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags='-s -w' -o "$staging_directory/$name/" "${programs[@]}"
-  cp -R README.md CHANGELOG.md docs deploy "$staging_directory/$name/"
+  cp -R README.md CHANGELOG.md docs deploy "$staging_directory/man" "$staging_directory/$name/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
   echo "$output_directory/$name.tar.gz"

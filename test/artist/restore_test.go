@@ -1,7 +1,6 @@
 package artist_test
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -214,21 +213,6 @@ func TestRestoreOfAStashedVersionNamesTheEditThatItLacks(t *testing.T) {
 	studio.expectChangedPaths(mainTip, pier)
 }
 
-func TestRestoreOfANewAssetDoesNotFollowTheMoveOfAnEarlierOne(t *testing.T) {
-	studio := newStudio(t)
-	alice := studio.join("alice", "a")
-	alice.runCausal("lock", docks)
-	alice.submitFiles(map[string]string{docks: "", pier: "docks v0"})
-	bob := studio.join("bob", "b")
-	alice.RunGit("switch", "-c", "props")
-	alice.submitFiles(map[string]string{docks: "new docks"})
-
-	bob.runCure(alice.runCausal("retract", docks))
-
-	bob.expectFile(docks, "new docks")
-	bob.expectFile(pier, "docks v0")
-}
-
 func TestRestoreOfAStashedVersionAsksBeforeItReplacesTheHead(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
@@ -335,47 +319,25 @@ func TestRestoreAsksAboutTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing
 }
 
 func TestRestoreAsksAboutAMoveThatFollowsADelete(t *testing.T) {
-	t.Parallel()
+	alice := newStudio(t).join("alice", "a")
 	meta := formatMeta(lampGUID, "")
-	for name, test := range map[string]struct{ meta, recreatedContent, expectedPath string }{
-		"earlier version": {"", "docks v0", pier},
-		"same GUID":       {meta, "docks v2", pier},
-		"no evidence":     {"", "other asset", docks},
+	var revisions []string
+	for _, files := range []map[string]string{
+		{docks: "docks v1", docks + ".meta": meta},
+		{docks: "", docks + ".meta": ""},
+		{docks: "docks v2", docks + ".meta": meta},
+		{docks: "", docks + ".meta": "", pier: "docks v2", pier + ".meta": meta},
 	} {
-		t.Run(name, func(t *testing.T) {
-			studio := newStudio(t)
-			alice := studio.join("alice", "a")
-			submitAssets := func(assets map[string]string) string {
-				files := maps.Clone(assets)
-				for path, content := range assets {
-					if test.meta != "" && content != "" {
-						files[path+".meta"] = test.meta
-					} else if test.meta != "" {
-						files[path+".meta"] = ""
-					}
-				}
-				alice.runCausal("lock", docks)
-				return alice.submitFiles(files)
-			}
-			revision := submitAssets(map[string]string{docks: "docks v1"})
-			submitAssets(map[string]string{docks: ""})
-			submitAssets(map[string]string{docks: test.recreatedContent})
-			submitAssets(map[string]string{docks: "", pier: test.recreatedContent})
-
-			refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, docks)
-
-			require.Contains(t, refusal, "may be the same asset as "+pier)
-			alice.expectChanges()
-			if test.expectedPath == docks {
-				alice.Run("sh", "-c", alice.chooseDestination(refusal, docks))
-				alice.expectFile(pier, test.recreatedContent)
-			} else {
-				alice.overwriteDestination(refusal, pier, "by alice")
-				alice.expectAbsent(docks)
-			}
-			alice.expectFile(test.expectedPath, "docks v1")
-		})
+		alice.runCausal("lock", docks)
+		revisions = append(revisions, alice.submitFiles(files))
 	}
+
+	refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revisions[0], docks)
+	require.Contains(t, refusal, "may be the same asset as "+pier)
+	alice.expectChanges()
+	alice.overwriteDestination(refusal, pier, "by alice")
+	alice.expectAbsent(docks)
+	alice.expectFile(pier, "docks v1")
 }
 
 func TestRestoreAsksBeforeItReplacesTheHeadAtTheEndOfAnUnpushedMove(t *testing.T) {

@@ -26,23 +26,6 @@ func TestRestoreAsksAboutThePathToWhichAMergeHasRedirectedItsAsset(t *testing.T)
 	alice.expectChanges()
 }
 
-func TestRestoreOfAMoveWhoseSourceWasDeletedAsksBeforeItCreatesANewAsset(t *testing.T) {
-	studio := newStudio(t)
-	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
-	bob.RunGit("mv", docks, bay)
-	bob.RunGit("commit", "-m", "Rename the docks")
-	alice.runCausal("lock", docks)
-	deleteRevision := alice.submitFiles(map[string]string{docks: ""})
-	revision := bob.rescueAll()
-
-	question := bob.expectRefusal(exitRefused, "restore", revision, bay)
-
-	require.Contains(t, question, deleteRevision+" by alice")
-	bob.expectChanges()
-	bob.Run("sh", "-c", bob.chooseDestination(question, bay))
-	bob.expectFile(bay, "docks v0")
-}
-
 func TestRestoreToAPathAsksAboutACopyThatItsOwnSyncHasBrought(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")

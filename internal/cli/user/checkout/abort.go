@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -74,7 +75,7 @@ func AbortOperation(ctx context.Context, repo *gitrepo.Repository) (StashedEdits
 	}
 	displaced, err := abortAndRestoreEdits(ctx, repo, operation, isUnstaged, edits)
 	if err != nil && len(edits) > 0 {
-		err = fmt.Errorf("%w\nYour uncommitted edits are saved. Get them back:  git stash apply %s", err, backup.Stash)
+		err = advice.AddRemedy(err, advice.NewRemedy("Your uncommitted edits are saved. Get them back", advice.Run("git stash apply", backup.Stash.String())))
 	}
 	if err != nil {
 		return StashedEdits{}, err

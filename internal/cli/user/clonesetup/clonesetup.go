@@ -203,6 +203,11 @@ func configureClone(ctx context.Context, repo *gitrepo.Repository, origin *remot
 	if repo.Config.Get("protocol.version") != "" {
 		values["protocol.version"] = []string{"2"}
 	}
+	// Git turns "git causal --help" into a request for the manual page git-causal, which it passes to this viewer.
+	if repo.Config.Get("man.viewer") == "" || repo.Config.Get("man.viewer") == "causal" {
+		values["man.viewer"] = []string{"causal"}
+		values["man.causal.cmd"] = []string{`show() { if [ "$1" = git-causal ]; then ` + program + ` --help; else man "$1"; fi; }; show`}
+	}
 	if repo.Config.Get(gitrepo.LongPathsKey) == "" {
 		values[gitrepo.LongPathsKey] = []string{"true"}
 	}

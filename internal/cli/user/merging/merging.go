@@ -28,6 +28,7 @@ import (
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -66,16 +67,6 @@ func NewMerger(repo *gitrepo.Repository, server *connection.Connection, store *l
 	}
 }
 
-// MergeOptions are the arguments of Merge.
-type MergeOptions struct {
-	// Source is a branch on the server. It defaults to the current branch.
-	Source string
-	// Ours and Theirs choose a side for the files that both sides edited.
-	Ours, Theirs []string
-	// Squash makes one commit with a single parent, whose trailers keep the positions of a merge.
-	Squash bool
-}
-
 // MergeResult is the result of Merge.
 type MergeResult struct {
 	Source string `json:"source"`
@@ -92,7 +83,7 @@ type MergeResult struct {
 
 // Merge merges a branch of the server into the current one, without pushing. It
 // also corrects the unpushed merges that Git has already made.
-func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
+func (m *Merger) Merge(ctx context.Context, options merge.Options) (MergeResult, error) {
 	name := m.repo.TrimBranchPrefix(cmp.Or(options.Source, m.repo.Branch))
 	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}}
 	command := advice.Run("git causal merge").WithFlag("--squash", options.Squash).With("", name)
@@ -114,7 +105,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 	if err != nil {
 		return result, err
 	}
-	if err := RefuseConflicts(job.Plan, options, command); err != nil {
+	if err := merge.RefuseConflicts(job.Plan.StalePaths, job.Plan.UndecidedPaths, options, command); err != nil {
 		notice.NotifyInfo(m.reporter, foreignHeads.Describe("Your choice keeps or replaces work from another branch:"))
 		return result, err
 	}
@@ -126,7 +117,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 		if err != nil {
 			return result, err
 		}
-		outcome := describeMergeOutcome(versions[0], versions[1])
+		outcome := merge.DescribeOutcome(versions[0], versions[1])
 		if hasForeignHead(path) {
 			outcome = "Chose the version of"
 		}
@@ -155,7 +146,7 @@ func (m *Merger) Merge(ctx context.Context, options MergeOptions) (MergeResult, 
 	if err == nil && result.Revision == "" && options.Source == "" && !job.Plan.IsOverwrite() {
 		err = m.planner.RefuseUnsubmittableBranch(ctx, job.Scope)
 	}
-	return result, explainBlockedMerge(ctx, m.repo, err, addChoices(command, options.Ours, options.Theirs))
+	return result, explainBlockedMerge(ctx, m.repo, err, merge.AddChoices(command, options.Ours, options.Theirs))
 }
 
 // mergeJob is the state of one merge command.
@@ -174,40 +165,8 @@ type mergeJob struct {
 	carries *localcarry.LocalCarries
 }
 
-// RefuseConflicts returns nil if the plan leaves the user nothing to decide.
-func RefuseConflicts(plan mergeplan.MergePlan, options MergeOptions, command advice.Script) error {
-	if paths := plan.StalePaths; len(paths) > 0 {
-		return advice.Refuse(refusal.CodeMergeConflict,
-			"Your unpushed change to "+refusal.SummarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
-			advice.NewRemedy("Save your version to a branch of its own, then merge",
-				advice.Run("git causal rescue", paths...), addChoices(command, options.Ours, options.Theirs)))
-	}
-	paths := plan.UndecidedPaths
-	if len(paths) == 0 {
-		return nil
-	}
-	ours, theirs := slices.Concat(options.Ours, paths), slices.Concat(options.Theirs, paths)
-	summary := refusal.SummarizePaths(paths)
-	return advice.Refuse(
-		refusal.CodeMergeConflict,
-		"The branches have conflicting versions of "+summary+", which cannot be merged. Nothing was changed.",
-		advice.NewRemedy("Keep this branch's version", addChoices(command, ours, options.Theirs)),
-		advice.NewRemedy("Or take the other one", addChoices(command, options.Ours, theirs)),
-	)
-}
-
-func addChoices(command advice.Script, ours, theirs []string) advice.Script {
-	for _, path := range ours {
-		command = command.With("--ours", path)
-	}
-	for _, path := range theirs {
-		command = command.With("--theirs", path)
-	}
-	return command
-}
-
 // PrepareMerge fetches the source.
-func (m *Merger) PrepareMerge(ctx context.Context, name string, options MergeOptions) (mergeJob, error) {
+func (m *Merger) PrepareMerge(ctx context.Context, name string, options merge.Options) (mergeJob, error) {
 	job := mergeJob{MergeContext: mergeplan.MergeContext{SourceBranch: name, IsSquash: options.Squash}}
 	if options.Squash && name == m.repo.Branch {
 		return job, advice.Refuse(refusal.CodeUsage, "--squash needs another branch than the current one.")
@@ -443,22 +402,9 @@ func (m *Merger) explainMergeLockRefusal(ctx context.Context, job mergeJob, caus
 	return cause
 }
 
-// lockForMerge sends one request per branch and merged revisions that the locks are based on.
+// lockForMerge adds the granted locks to result.
 func (m *Merger) lockForMerge(ctx context.Context, needed []api.PlannedLock, result *MergeResult) error {
-	var requests []api.LockRequest
-	for _, lock := range needed {
-		branch := cmp.Or(lock.Branch, m.repo.Branch)
-		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
-			return request.Branch == branch && request.BaseRevision == lock.BaseRevision &&
-				slices.Equal(request.MergedRevisions, lock.MergedRevisions)
-		})
-		if index < 0 {
-			request := api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, MergedRevisions: lock.MergedRevisions, SkipMergeable: true}
-			index, requests = len(requests), append(requests, request)
-		}
-		requests[index].Paths = append(requests[index].Paths, lock.Path)
-	}
-	for _, request := range requests {
+	for _, request := range merge.GroupLockRequests(needed, m.repo.Branch) {
 		locks, err := m.locker.RequestLocks(ctx, request)
 		if err != nil {
 			return err
@@ -535,21 +481,6 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"The merge would overwrite your uncommitted changes to "+refusal.SummarizePaths(blocked.Paths)+". Nothing was changed.",
 		advice.NewRemedy("Commit them and merge again", command))
-}
-
-func describeMergeOutcome(ours, merged gitrepo.File) string {
-	switch {
-	case ours.IsAbsent() && merged.IsAbsent():
-		return "Did not add"
-	case merged.IsAbsent():
-		return "Deleted"
-	case ours.IsAbsent():
-		return "Added"
-	case ours.ID == merged.ID:
-		return "Kept this branch's version of"
-	default:
-		return "Replaced this branch's version of"
-	}
 }
 
 // formatKeepTrailers returns a trailer for each carried file of job.ours that the user has kept in a conflict of plan.

@@ -3,7 +3,6 @@ package push
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -123,29 +122,6 @@ func resolveAcceptedRef(ctx context.Context, repo *gitrepo.Repository, accepted 
 		update.RemovedTip = oid.Zero
 	}
 	return update, err
-}
-
-// RecordRetract records the edits that a retract has voided.
-func RecordRetract(store *localstate.Store, reporter notice.Reporter, voided []api.VoidedEdits, options RetractOptions) {
-	if options.IsDryRun || len(voided) == 0 {
-		return
-	}
-	ReportRecordFailure(reporter, store.UpdatePushRecord(func(record *localstate.PushRecord) {
-		record.Retracts = append(record.Retracts, localstate.Retract{Voided: slices.Clone(voided), Reason: options.Reason, Time: time.Now()})
-	}))
-}
-
-// RetractOptions are the arguments of Retract.
-type RetractOptions struct {
-	// Paths are files or directories. Paths, Branch and User each narrow the selection.
-	Paths        []string
-	Branch, User string
-	// Revision, which may be abbreviated, is the oldest link of one file to void. It defaults to the head.
-	Revision string
-	// Scope defaults to the current branch's if there are Paths and no Branch, and otherwise to all.
-	Scope    string
-	Reason   string
-	IsDryRun bool
 }
 
 // recordStockSubmits makes each commit of report the last one that its local branch has landed, if it is the

@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/oid"
@@ -78,7 +79,7 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 	if err != nil || pushed.IsZero() {
 		return err
 	}
-	job, err := merging.NewMerger(repo, server, store, reporter).PrepareMerge(ctx, repo.Branch, merging.MergeOptions{})
+	job, err := merging.NewMerger(repo, server, store, reporter).PrepareMerge(ctx, repo.Branch, merge.Options{})
 	if err != nil || job.Theirs.IsZero() {
 		return err
 	}

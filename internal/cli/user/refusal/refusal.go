@@ -26,6 +26,3 @@ func AddCommonRemedy(err error, remedy api.Remedy) error {
 	}
 	return err
 }
-
-// Refuse is advice.Refuse.
-func Refuse(code api.Code, parts ...any) *api.Refusal { return advice.Refuse(code, parts...) }

@@ -7,15 +7,11 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -25,7 +21,7 @@ import (
 
 // refuseSecondCopies refuses a plan that writes a version beside a file which may be the same asset.
 // isLocked reports that no further sync changes HEAD.
-func (r VersionReader) refuseSecondCopies(ctx context.Context, plan RestorePlan, options RestoreOptions, isLocked bool) error {
+func (r VersionReader) refuseSecondCopies(ctx context.Context, plan restore.Plan, options restore.Options, isLocked bool) error {
 	isWritten := pathspec.MatchFiles(plan.ListPaths())
 	for _, asset := range plan {
 		if asset.Version.IsAbsent() {
@@ -56,8 +52,9 @@ func (r VersionReader) refuseSecondCopies(ctx context.Context, plan RestorePlan,
 				otherPaths = append(otherPaths, candidate)
 			}
 		}
-		if len(otherPaths) > 0 || !isRedirector && options.Destination == "" && asset.isMovedFromDeletedAsset() && !isWritten(asset.route.getLastPath()) {
-			return r.explainSecondCopy(ctx, plan, asset, otherPaths, options)
+		if len(otherPaths) > 0 || !isRedirector && options.Destination == "" && asset.IsMovedFromDeletedAsset() && !isWritten(asset.Route.GetLastPath()) {
+			moveSource, err := r.findMovableSource(ctx, asset, otherPaths)
+			return cmp.Or(err, restore.RefuseSecondCopy(plan, asset, otherPaths, moveSource, options, r.Sources.repo.GetRelativePath))
 		}
 	}
 	return nil
@@ -65,12 +62,12 @@ func (r VersionReader) refuseSecondCopies(ctx context.Context, plan RestorePlan,
 
 // listUnansweredPaths returns the other paths that can have asset. With hasDestination, the user has answered for
 // the files of r.initialHead, so only those count to which the command's own sync has brought an asset.
-func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restoredAsset, hasDestination bool) (paths []string, _ error) {
+func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restore.Asset, hasDestination bool) (paths []string, _ error) {
 	repo := r.Sources.repo
 	if hasDestination && repo.Head == r.InitialHead {
 		return nil, nil
 	}
-	connected, err := r.listConnectedPaths(ctx, asset.origin, asset.route, asset.Path)
+	connected, err := r.listConnectedPaths(ctx, asset.Origin, asset.Route, asset.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +75,7 @@ func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restoredAs
 	if connected = append(connected, foreign...); err != nil || !hasDestination {
 		return connected, err
 	}
-	for _, filePath := range append(connected, asset.route.paths...) {
+	for _, filePath := range append(connected, asset.Route.Paths...) {
 		versions, err := repo.LookUpVersions(filePath, r.InitialHead, repo.Head)
 		if err != nil {
 			return nil, err
@@ -90,16 +87,9 @@ func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restoredAs
 	return paths, nil
 }
 
-// isMovedFromDeletedAsset reports a version whose move is no link, and whose source a later link has deleted or
-// replaced. It would become a new file, which no link connects to the source on the branches that still have that.
-func (a restoredAsset) isMovedFromDeletedAsset() bool {
-	isMoved := len(a.origin.sources) > 0 && !a.origin.isBaseUnknown && !a.origin.file.IsAbsent()
-	return isMoved && !a.route.isIntact && len(a.route.edits) > 0
-}
-
 // listConnectedPaths returns the paths to which moves that route has not followed can have taken the asset of origin:
 // retracted and ambiguous ones, those after a delete, and those that only commits have. target is the version's path.
-func (r VersionReader) listConnectedPaths(ctx context.Context, origin versionOrigin, route assetRoute, target string) ([]string, error) {
+func (r VersionReader) listConnectedPaths(ctx context.Context, origin restore.Origin, route restore.Route, target string) ([]string, error) {
 	paths, isListed := []string{}, map[filekey.Key]bool{}
 	addPaths := func(added ...string) {
 		for _, filePath := range added {
@@ -108,28 +98,28 @@ func (r VersionReader) listConnectedPaths(ctx context.Context, origin versionOri
 			}
 		}
 	}
-	addPaths(route.getLastPath(), target)
-	if !route.isIntact {
-		addPaths(origin.sources...)
+	addPaths(route.GetLastPath(), target)
+	if !route.IsIntact {
+		addPaths(origin.Sources...)
 	}
-	if origin.isBaseUnknown {
-		namesakes, err := r.listNamesakes(ctx, origin.file.Path)
+	if origin.IsBaseUnknown {
+		namesakes, err := r.listNamesakes(ctx, origin.File.Path)
 		if err != nil {
 			return nil, err
 		}
 		addPaths(namesakes...)
 	}
-	for index := 0; index < min(len(paths), maxTracedSteps); index++ { //nolint:intrange // The loop adds paths.
-		isAccounted := index == 0 && route.isIntact
+	for index := 0; index < min(len(paths), restore.MaxTracedSteps); index++ { //nolint:intrange // The loop adds paths.
+		isAccounted := index == 0 && route.IsIntact
 		links, err := r.ListLinks(ctx, paths[index])
 		if err != nil {
 			return nil, err
 		}
 		for _, link := range links {
-			if link.Move == nil || isAccounted || index == 0 && link.Index <= route.arrivalIndex {
+			if link.Move == nil || isAccounted || index == 0 && link.Index <= route.ArrivalIndex {
 				continue
 			}
-			if addPaths(link.Move.To...); link.Void || origin.isBaseUnknown {
+			if addPaths(link.Move.To...); link.Void || origin.IsBaseUnknown {
 				addPaths(link.Move.From...)
 			}
 		}
@@ -144,8 +134,8 @@ func (r VersionReader) listConnectedPaths(ctx context.Context, origin versionOri
 
 // listForeignDestinations returns the paths to which another scope's moves can have taken asset, and at which the
 // revision has none. A merge that takes such a move stores it in this scope as a delete or an edit, and a create.
-func (r VersionReader) listForeignDestinations(ctx context.Context, asset restoredAsset) ([]string, error) {
-	if asset.route.isIntact && len(asset.route.edits) == 0 {
+func (r VersionReader) listForeignDestinations(ctx context.Context, asset restore.Asset) ([]string, error) {
+	if asset.Route.IsIntact && len(asset.Route.Edits) == 0 {
 		return nil, nil
 	}
 	list, _, err := r.Sources.server.ListScopes(ctx)
@@ -157,13 +147,13 @@ func (r VersionReader) listForeignDestinations(ctx context.Context, asset restor
 	}
 	getSources := func(move *api.Move) []string { return move.From }
 	getDestinations := func(move *api.Move) []string { return move.To }
-	earlierPaths, err := r.listMovedPaths(ctx, r.Scope, asset.route.paths[:1], getSources)
+	earlierPaths, err := r.listMovedPaths(ctx, r.Scope, asset.Route.Paths[:1], getSources)
 	if err != nil {
 		return nil, err
 	}
 	var destinations []string
 	for _, scope := range scopes {
-		moved, err := r.listMovedPaths(ctx, scope.Name, slices.Concat(asset.route.paths, earlierPaths), getDestinations)
+		moved, err := r.listMovedPaths(ctx, scope.Name, slices.Concat(asset.Route.Paths, earlierPaths), getDestinations)
 		if err != nil {
 			return nil, err
 		}
@@ -183,13 +173,13 @@ func (r VersionReader) listMovedPaths(
 	ctx context.Context, scope string, startPaths []string, getEnds func(*api.Move) []string,
 ) ([]string, error) {
 	paths, isRead := slices.Clone(startPaths), map[filekey.Key]bool{}
-	for index := 0; index < len(paths) && len(isRead) < maxTracedSteps; index++ {
+	for index := 0; index < len(paths) && len(isRead) < restore.MaxTracedSteps; index++ {
 		key := filekey.FromPath(paths[index])
 		if isRead[key] {
 			continue
 		}
 		isRead[key] = true
-		fileChain, _, err := branches.FetchChain(ctx, r.Sources.repo, r.Sources.server, scope, paths[index])
+		fileChain, err := r.fetchChain(ctx, scope, paths[index])
 		if err != nil {
 			return nil, err
 		}
@@ -206,11 +196,11 @@ func (r VersionReader) listMovedPaths(
 // origin. Unpushed moves, and those from before the scope began, have no links. isAccounted reports that the live links
 // have the asset at filePath.
 func (r VersionReader) listCommittedDestinations(
-	ctx context.Context, origin versionOrigin, filePath string, isAccounted bool,
+	ctx context.Context, origin restore.Origin, filePath string, isAccounted bool,
 ) ([]string, error) {
 	repo := r.Sources.repo
 	lastChange, destinations, err := r.findDeparture(ctx, repo.Head, filePath)
-	if err != nil || len(destinations) == 0 || origin.isBaseUnknown {
+	if err != nil || len(destinations) == 0 || origin.IsBaseUnknown {
 		return destinations, err
 	}
 	current, err := repo.LookUpFile(repo.Head, filePath)
@@ -218,7 +208,7 @@ func (r VersionReader) listCommittedDestinations(
 		return nil, err
 	}
 	// A move concerns another asset if it precedes the origin, or if it is pushed and has left this one in place.
-	later := origin.commit
+	later := origin.Commit
 	if isAccounted && snapshot.HasAsset(ctx, repo, current) {
 		later = repo.SharedBase
 	}
@@ -259,15 +249,14 @@ func (r VersionReader) isOccupied(ctx context.Context, filePath string, isLocked
 	if head.Content == connection.FormatID(versions[0].ID) || hasAsset && (isLocked || versions[0].ID != versions[1].ID) {
 		return hasAsset, nil
 	}
-	isRedirector := isDeparture(head) && !isArrival(head) && evidence.CanBeRedirector(filePath)
-	return head.Content != "" && !isRedirector, nil
+	return restore.IsAssetAtHead(filePath, head), nil
 }
 
 // listGUIDOwners returns the files of HEAD that have a GUID which asset brings to its path, except those other than
 // the asset itself that have it in the revision too.
-func (r VersionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) (owners []string, _ error) {
+func (r VersionReader) listGUIDOwners(ctx context.Context, asset restore.Asset) (owners []string, _ error) {
 	repo := r.Sources.repo
-	for _, sidecar := range asset.sidecars {
+	for _, sidecar := range asset.Sidecars {
 		current, err := repo.LookUpFile(repo.Head, sidecar.Path)
 		if err != nil {
 			return nil, err
@@ -298,62 +287,14 @@ func (r VersionReader) listGUIDOwners(ctx context.Context, asset restoredAsset) 
 	return owners, nil
 }
 
-// explainSecondCopy offers each of otherPaths, and its own path, as the destination of asset.
-// otherPaths is empty if only other branches can have the asset.
-func (r VersionReader) explainSecondCopy(
-	ctx context.Context, plan RestorePlan, asset restoredAsset, otherPaths []string, options RestoreOptions,
-) error {
-	repo := r.Sources.repo
-	argument := repo.GetRelativePath(asset.Version.Path)
-	buildCommand := func(destination string, overwrites bool) advice.Script {
-		return RestoreOptions{
-			Revision: options.Revision, Paths: []string{argument}, Overwrite: overwrites,
-			Destination: repo.GetRelativePath(destination), KeepBoth: destination == asset.Path,
-		}.BuildCommand()
+// findMovableSource returns the path of the revision's file at otherPaths, if that is the one source of the move of asset, or "".
+func (r VersionReader) findMovableSource(ctx context.Context, asset restore.Asset, otherPaths []string) (string, error) {
+	if len(otherPaths) != 1 || asset.Origin.IsBaseUnknown || !slices.Contains(asset.Origin.Sources, otherPaths[0]) {
+		return "", nil
 	}
-	subject := "That version of " + explain.FormatName(asset.Version.Path)
-	if asset.Path != asset.Version.Path {
-		subject += " would go to " + explain.FormatName(asset.Path) + ", but"
+	source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
+	if !isMovable {
+		return "", err
 	}
-	var lines advice.Message
-	keepLabel, discardLabel := "Or keep both files", "Or discard that work, and keep both files"
-	if len(otherPaths) > 0 {
-		lines = advice.Message{subject + " may be the same asset as " + refusal.DescribePaths(otherPaths) + ". Nothing was restored."}
-	} else {
-		lines = advice.Message{
-			subject + " was moved from " + explain.FormatName(asset.origin.file.Path) + ", which has been deleted or replaced since. Nothing was restored.",
-			explain.DescribeLink(&asset.route.edits[len(asset.route.edits)-1]),
-		}
-		keepLabel = "Restore it as a new asset, and keep both files on a branch that lacks that change"
-		discardLabel = "To discard that work, and keep both files on a branch that lacks that change"
-	}
-	for _, otherPath := range otherPaths {
-		lines = append(lines, advice.NewRemedy("Restore it there (asks before it replaces an edit)", buildCommand(otherPath, false)))
-	}
-	if replaced, _, _ := describeReplacedVersions(RestorePlan{asset}); len(replaced) > 0 {
-		lines = append(append(lines, replaced), advice.NewRemedy(discardLabel, buildCommand(asset.Path, true)))
-	} else {
-		lines = append(lines, advice.NewRemedy(keepLabel, buildCommand(asset.Path, false)))
-	}
-	if len(otherPaths) == 1 && !asset.origin.isBaseUnknown && slices.Contains(asset.origin.sources, otherPaths[0]) {
-		source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
-		if err != nil {
-			return err
-		}
-		if isMovable {
-			lines = append(lines, advice.NewRemedy("Or move it, as that revision did", explain.BuildRestoreCommand(options.Revision, repo.GetRelativePath(source.Path), argument)))
-		}
-	}
-	var otherArguments []string
-	for _, other := range plan {
-		if other.Version != asset.Version && !other.isMoveSource {
-			otherArguments = append(otherArguments, repo.GetRelativePath(other.Version.Path))
-		}
-	}
-	if len(otherArguments) > 0 {
-		lines = append(lines, advice.NewRemedy("Restore the other files", explain.BuildRestoreCommand(options.Revision, otherArguments...)))
-	}
-	refusal := advice.Refuse(api.CodeConflict, lines)
-	refusal.Path = asset.Path
-	return refusal
+	return source.Path, err
 }

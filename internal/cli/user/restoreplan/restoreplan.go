@@ -1,15 +1,10 @@
-// Package restoreplan finds an earlier version of a file, follows the file's moves since then, and plans its
-// restore.
+// Package restoreplan reads the commits and chains of an earlier version of a file, for the decisions of plan/restore.
 package restoreplan
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"path"
 	"slices"
-
-	"github.com/dustin/go-humanize/english"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -22,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -42,47 +38,10 @@ func NewSources(repo *gitrepo.Repository, server *connection.Connection, reporte
 	return &Sources{repo: repo, server: server, reporter: reporter}
 }
 
-// restoredVersion is one file that a restore writes.
-type restoredVersion struct {
-	// Version is absent if the restore deletes path.
-	Version gitrepo.File
-	Path    string
-	// Replaced are the links that version lacks, oldest first.
-	Replaced []api.Link
-	// replacesLocalEdit reports an unpushed edit that version lacks.
-	replacesLocalEdit bool
-}
-
-// restoredAsset is an asset with its sidecars.
-type restoredAsset struct {
-	restoredVersion
-	origin   versionOrigin
-	route    assetRoute
-	sidecars []restoredVersion
-	// isMoveSource marks the delete or the redirector of a move whose destination the plan has too.
-	isMoveSource bool
-}
-
-// RestorePlan has the assets that a restore changes.
-type RestorePlan []restoredAsset
-
-// ListPaths returns the current path of each asset.
-func (p RestorePlan) ListPaths() []string {
-	return sliceutil.MapSlice(p, func(asset restoredAsset) string { return asset.Path })
-}
-
-// ListVersions returns the version of each asset, followed by those of its sidecars.
-func (p RestorePlan) ListVersions() (versions []restoredVersion) {
-	for _, asset := range p {
-		versions = append(append(versions, asset.restoredVersion), asset.sidecars...)
-	}
-	return versions
-}
-
 // planAssets plans the assets at namedPaths. A version goes to destination, unless that is "". It then follows the
 // live moves of its asset, or keeps its own path if a move that no live link has brought it there.
-func (r VersionReader) planAssets(ctx context.Context, namedPaths []string, destination, revisionName string) (RestorePlan, error) {
-	var plan RestorePlan
+func (r VersionReader) planAssets(ctx context.Context, namedPaths []string, destination, revisionName string) (restore.Plan, error) {
+	var plan restore.Plan
 	versionPaths := map[filekey.Key]string{}
 	for _, namedPath := range namedPaths {
 		version, err := r.findVersion(ctx, namedPath)
@@ -114,12 +73,12 @@ func (r VersionReader) planAssets(ctx context.Context, namedPaths []string, dest
 }
 
 // addMoveSources takes a move whole from the revision, if namedPaths has both its source and its destination.
-func (r VersionReader) addMoveSources(ctx context.Context, plan RestorePlan, namedPaths []string) (RestorePlan, error) {
+func (r VersionReader) addMoveSources(ctx context.Context, plan restore.Plan, namedPaths []string) (restore.Plan, error) {
 	var sources []string
 	isNamed := pathspec.MatchFiles(namedPaths)
 	for _, asset := range plan {
 		if isNamed(asset.Version.Path) {
-			sources = append(sources, asset.origin.sources...)
+			sources = append(sources, asset.Origin.Sources...)
 		}
 	}
 	isSource, isPlanned := pathspec.MatchFiles(sources), pathspec.MatchFiles(plan.ListPaths())
@@ -138,7 +97,7 @@ func (r VersionReader) addMoveSources(ctx context.Context, plan RestorePlan, nam
 		if err != nil {
 			return nil, err
 		}
-		source.isMoveSource = true
+		source.IsMoveSource = true
 		plan = append(plan, source)
 	}
 	return plan, nil
@@ -155,38 +114,33 @@ func (r VersionReader) findMoveSource(ctx context.Context, sourcePath string) (_
 	return version, err == nil && links[len(links)-1].Content != "", err
 }
 
-func (r VersionReader) planAsset(ctx context.Context, version gitrepo.File, destination string) (asset restoredAsset, err error) {
+func (r VersionReader) planAsset(ctx context.Context, version gitrepo.File, destination string) (asset restore.Asset, err error) {
 	repo := r.Sources.repo
 	asset.Version = version
-	if asset.origin, err = r.findOrigin(ctx, version); err != nil {
+	if asset.Origin, err = r.findOrigin(ctx, version); err != nil {
 		return asset, err
 	}
-	if asset.route, err = r.followMoves(ctx, asset.origin); err != nil {
+	if asset.Route, err = r.followMoves(ctx, asset.Origin); err != nil {
 		return asset, err
 	}
-	isNewRedirector := !version.IsAbsent() && !snapshot.HasAsset(ctx, repo, version) && snapshot.HasAsset(ctx, repo, asset.origin.file)
-	if len(asset.origin.sources) > 0 || isNewRedirector {
-		destination = cmp.Or(destination, version.Path)
-	}
+	isNewRedirector := !version.IsAbsent() && !snapshot.HasAsset(ctx, repo, version) && snapshot.HasAsset(ctx, repo, asset.Origin.File)
 	// A change of spelling is no link.
-	if asset.Path, err = rewrite.RespellPath(repo, repo.Head, cmp.Or(destination, asset.route.getLastPath())); err != nil {
+	if asset.Path, err = rewrite.RespellPath(repo, repo.Head, asset.ChooseDestination(destination, isNewRedirector)); err != nil {
 		return asset, err
 	}
-	if err := r.refuseMergeable(ctx, asset.restoredVersion); err != nil {
+	if err := r.refuseMergeable(ctx, asset.Write); err != nil {
 		return asset, err
 	}
-	if filekey.FromPath(asset.Path) == filekey.FromPath(asset.route.getLastPath()) && !asset.origin.isBaseUnknown {
-		asset.Replaced = asset.route.edits
-	}
-	if err := r.addReplacedEdits(ctx, &asset.restoredVersion, asset.origin); err != nil {
+	asset.Replaced = asset.ListLaterEdits()
+	if err := r.addReplacedEdits(ctx, &asset.Write, asset.Origin); err != nil {
 		return asset, err
 	}
-	asset.sidecars, err = r.planSidecars(ctx, asset)
+	asset.Sidecars, err = r.planSidecars(ctx, asset)
 	return asset, err
 }
 
 // refuseMergeable judges the version, and the file that it replaces. An absent file has no content to judge.
-func (r VersionReader) refuseMergeable(ctx context.Context, file restoredVersion) error {
+func (r VersionReader) refuseMergeable(ctx context.Context, file restore.Write) error {
 	current, err := r.Sources.repo.LookUpFile(r.Sources.repo.Head, file.Path)
 	if err != nil {
 		return err
@@ -210,39 +164,32 @@ func (r VersionReader) refuseMergeable(ctx context.Context, file restoredVersion
 }
 
 // addReplacedEdits counts the head and an unpushed edit as replaced, unless the version descends from their content.
-func (r VersionReader) addReplacedEdits(ctx context.Context, file *restoredVersion, origin versionOrigin) error {
+func (r VersionReader) addReplacedEdits(ctx context.Context, file *restore.Write, origin restore.Origin) error {
 	repo := r.Sources.repo
 	links, err := r.listLiveLinks(ctx, file.Path)
 	if err != nil {
 		return err
 	}
-	head := links[len(links)-1]
-	content, _ := oid.Parse(head.Content) // A delete gives zero.
-	switch {
-	case content == file.Version.ID:
-		file.Replaced = nil
-	case len(file.Replaced) == 0 && !content.IsZero() && !origin.isAncestor[content]:
-		file.Replaced = []api.Link{head}
-	}
+	file.Replaced = file.ListReplacedLinks(links[len(links)-1], origin)
 	versions, err := repo.LookUpVersions(file.Path, repo.Head, repo.SharedBase)
-	if err != nil || versions[0].ID == versions[1].ID || versions[0].IsAbsent() || origin.isAncestor[versions[0].ID] {
+	if err != nil || versions[0].ID == versions[1].ID || versions[0].IsAbsent() || origin.IsAncestor[versions[0].ID] {
 		return err
 	}
 	position, isMergeable, err := r.findPosition(ctx, repo.Head, file.Path)
-	file.replacesLocalEdit = position.IsEdit || isMergeable
+	file.ReplacesLocalEdit = position.IsEdit || isMergeable
 	return err
 }
 
 // planSidecars gives asset the sidecars that its version has. If that has none, the path keeps its own.
-func (r VersionReader) planSidecars(ctx context.Context, asset restoredAsset) (planned []restoredVersion, _ error) {
+func (r VersionReader) planSidecars(ctx context.Context, asset restore.Asset) (planned []restore.Write, _ error) {
 	repo := r.Sources.repo
 	current, err := repo.ListSidecars(repo.Head, asset.Path)
 	if err != nil {
 		return nil, err
 	}
 	if asset.Version.IsAbsent() {
-		return sliceutil.MapSlice(current, func(file gitrepo.File) restoredVersion {
-			return restoredVersion{Version: gitrepo.File{Path: file.Path}, Path: file.Path}
+		return sliceutil.MapSlice(current, func(file gitrepo.File) restore.Write {
+			return restore.Write{Version: gitrepo.File{Path: file.Path}, Path: file.Path}
 		}), nil
 	}
 	sidecars, isInRevision, err := r.findSidecars(ctx, asset, len(current) > 0)
@@ -250,7 +197,7 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 		return nil, err
 	}
 	for _, sidecar := range sidecars {
-		file := restoredVersion{Version: sidecar, Path: asset.Path + path.Ext(sidecar.Path)}
+		file := restore.Write{Version: sidecar, Path: asset.Path + path.Ext(sidecar.Path)}
 		isInUse, err := r.isGUIDInUse(ctx, file)
 		if err != nil {
 			return nil, err
@@ -258,7 +205,7 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 		if isInUse {
 			continue
 		}
-		origin := versionOrigin{isAncestor: map[oid.ID]bool{sidecar.ID: true}}
+		origin := restore.Origin{IsAncestor: map[oid.ID]bool{sidecar.ID: true}}
 		if isInRevision {
 			origin, err = r.findOrigin(ctx, sidecar)
 		}
@@ -276,7 +223,7 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restoredAsset) (p
 // findSidecars returns the sidecars of the version of asset. A conflict leaves a version beside the other side's
 // sidecars, or none, so they then come from the commit that the version is from. hasSidecars describes asset.path.
 func (r VersionReader) findSidecars(
-	ctx context.Context, asset restoredAsset, hasSidecars bool,
+	ctx context.Context, asset restore.Asset, hasSidecars bool,
 ) (_ []gitrepo.File, isInRevision bool, _ error) {
 	repo := r.Sources.repo
 	sidecars, err := repo.ListSidecars(r.Revision, asset.Version.Path)
@@ -284,13 +231,13 @@ func (r VersionReader) findSidecars(
 		return nil, false, err
 	}
 	isMissing := len(sidecars) == 0 && !hasSidecars
-	if !isMissing && !asset.origin.isBaseUnknown {
+	if !isMissing && !asset.Origin.IsBaseUnknown {
 		return sidecars, true, nil
 	}
 	if isSaved, err := r.isChangedWith(ctx, asset.Version, sidecars); err != nil || isSaved {
 		return sidecars, true, err
 	}
-	if earlier, err := repo.ListSidecars(asset.origin.commit, asset.origin.file.Path); err != nil || isMissing && len(earlier) > 0 {
+	if earlier, err := repo.ListSidecars(asset.Origin.Commit, asset.Origin.File.Path); err != nil || isMissing && len(earlier) > 0 {
 		return earlier, false, err
 	}
 	commit, err := r.findEarlierCommit(ctx, asset, isMissing)
@@ -318,14 +265,14 @@ func (r VersionReader) isChangedWith(ctx context.Context, version gitrepo.File, 
 
 // findEarlierCommit returns the revision of the link that has the version of asset, or zero. For a version from a
 // conflict, it falls back to the stash that has it and, with acceptsAnyLink, to the last link of its path with content.
-func (r VersionReader) findEarlierCommit(ctx context.Context, asset restoredAsset, acceptsAnyLink bool) (oid.ID, error) {
+func (r VersionReader) findEarlierCommit(ctx context.Context, asset restore.Asset, acceptsAnyLink bool) (oid.ID, error) {
 	links, err := r.ListLinks(ctx, asset.Version.Path)
 	if err != nil {
 		return oid.Zero, err
 	}
 	slices.Reverse(links)
 	index := slices.IndexFunc(links, func(link api.Link) bool { return link.Content == connection.FormatID(asset.Version.ID) })
-	if index < 0 && asset.origin.isBaseUnknown {
+	if index < 0 && asset.Origin.IsBaseUnknown {
 		stash, err := r.Sources.repo.ResolveCommit(ctx, "refs/stash")
 		if err != nil {
 			return oid.Zero, err
@@ -344,7 +291,7 @@ func (r VersionReader) findEarlierCommit(ctx context.Context, asset restoredAsse
 
 // isGUIDInUse reports whether sidecar would replace a GUID with one that HEAD still has at the sidecar's old path.
 // A conflict can leave a version beside the sidecars of another asset.
-func (r VersionReader) isGUIDInUse(ctx context.Context, sidecar restoredVersion) (bool, error) {
+func (r VersionReader) isGUIDInUse(ctx context.Context, sidecar restore.Write) (bool, error) {
 	repo := r.Sources.repo
 	var guids []string
 	for _, filePath := range []string{sidecar.Version.Path, sidecar.Path} {
@@ -358,11 +305,11 @@ func (r VersionReader) isGUIDInUse(ctx context.Context, sidecar restoredVersion)
 }
 
 // refuseConflictMarkers refuses a version of namedPath that is a committed conflict, and names the one before it.
-func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restoredAsset, namedPaths []string, namedPath string) error {
+func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restore.Asset, namedPaths []string, namedPath string) error {
 	repo := r.Sources.repo
-	files := RestorePlan{asset}.ListVersions()
-	if asset.origin.commit == r.Revision && !asset.origin.isBaseUnknown {
-		files = asset.sidecars // The server accepts no link with conflict markers.
+	files := restore.Plan{asset}.ListVersions()
+	if asset.Origin.Commit == r.Revision && !asset.Origin.IsBaseUnknown {
+		files = asset.Sidecars // The server accepts no link with conflict markers.
 	}
 	for _, file := range files {
 		hasMarkers, err := snapshot.HasCommittedMarkers(ctx, repo, file.Version)
@@ -395,74 +342,13 @@ func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restored
 	return nil
 }
 
-// describeReplacedVersions names the latest edit that plan replaces, and counts the others. paths have those edits.
-func describeReplacedVersions(plan RestorePlan) (lines, paths []string, latest *api.Link) {
-	authorsByRevision := map[string]string{}
-	for _, file := range plan.ListVersions() {
-		if len(file.Replaced) > 0 || file.replacesLocalEdit {
-			paths = append(paths, file.Path)
-		}
-		for index, link := range file.Replaced {
-			authorsByRevision[link.Revision] = cmp.Or(link.Author, "an earlier author")
-			if latest == nil || !link.Time.Before(latest.Time) {
-				latest = &file.Replaced[index]
-			}
-		}
-	}
-	if len(paths) == 0 {
-		return nil, nil, nil
-	}
-	if latest == nil {
-		return []string{"That version of " + refusal.DescribePaths(paths) + " lacks your unpushed edit."}, paths, nil
-	}
-	authors := slices.Compact(slices.Sorted(maps.Values(authorsByRevision)))
-	editCount := english.Plural(len(authorsByRevision), "later edit", "")
-	return []string{
-		"That version of " + refusal.DescribePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) + ".",
-		explain.DescribeLink(latest),
-	}, paths, latest
-}
-
-func refuseReplacedVersions(plan RestorePlan, options RestoreOptions) error {
-	lines, paths, latest := describeReplacedVersions(plan)
-	if len(paths) == 0 {
-		return nil
-	}
-	lines[0] += " Nothing was restored."
-	options.Overwrite = true
-	refusal := advice.Refuse(api.CodeDiscardsEdit, lines, advice.NewRemedy("To discard that work, and replace it", options.BuildCommand()))
-	refusal.Path, refusal.MissingLink = paths[0], latest
-	return refusal
-}
-
-// RestoreOptions are the arguments of Restore.
-type RestoreOptions struct {
-	// Revision is a commit of the clone or of the server, or a branch of the server.
-	Revision string
-	// Paths name assets, each by its path at Revision or by its current one.
-	Paths []string
-	// Overwrite allows a version to replace edits that it does not descend from.
-	Overwrite bool
-	// Destination, if set, gets the version in place of the asset's current path. Paths must then name one asset.
-	Destination string
-	// KeepBoth allows Destination to get a GUID that another file has.
-	KeepBoth bool
-}
-
-// BuildCommand returns the command that has these options.
-func (o RestoreOptions) BuildCommand() advice.Script {
-	command := explain.BuildRestoreCommand(o.Revision, o.Paths...)
-	if o.Destination != "" {
-		command = command.With("--to", o.Destination)
-	}
-	return command.WithFlag("--keep-both", o.KeepBoth).WithFlag("--overwrite", o.Overwrite)
-}
-
 // PlanRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that
 // may copy an asset without options.KeepBoth. lockedPaths are the files that the command has locked so far.
 func (r VersionReader) PlanRestore(
-	ctx context.Context, paths []string, destination string, lockedPaths []string, options RestoreOptions,
-) (RestorePlan, error) {
+	ctx context.Context, paths []string, destination string, lockedPaths []string, options restore.Options,
+) (restore.Plan, error) {
+	// The chains are read once per plan. Only a lock keeps them from growing, so the caller plans again under it.
+	r.chains = map[chainKey]api.Chain{}
 	plan, err := r.planAssets(ctx, paths, destination, options.Revision)
 	if err != nil {
 		return nil, err
@@ -478,12 +364,12 @@ func (r VersionReader) PlanRestore(
 	if options.Overwrite {
 		return plan, nil
 	}
-	return plan, refuseReplacedVersions(plan, options)
+	return plan, restore.RefuseReplacedVersions(plan, options)
 }
 
 // PrepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
-func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan RestorePlan) ([]gitrepo.File, snapshot.Inventory, error) {
-	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restoredVersion) gitrepo.File {
+func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan restore.Plan) ([]gitrepo.File, snapshot.Inventory, error) {
+	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restore.Write) gitrepo.File {
 		return gitrepo.File{Path: file.Path, Mode: file.Version.Mode, ID: file.Version.ID}
 	}))
 	if err != nil {
@@ -502,11 +388,7 @@ func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files [
 	inventory, err := snapshot.ReadInventory(ctx, repo, sliceutil.MapSlice(files, func(file gitrepo.File) string { return file.Path }), false)
 	var blocked checkout.BlockedError
 	for index, local := range inventory.Files {
-		isLost := func(version gitrepo.File) bool {
-			return version.ID != files[index].ID && version.ID != local.Committed.ID
-		}
-		isOutsideCone := local.Working.IsAbsent() && !changes.HasPath(local.Working.Path)
-		if (isLost(local.Working) && !isOutsideCone) || (local.HasStagedOnlyEdit() && isLost(local.Staged)) {
+		if restore.LosesLocalChange(local, files[index].ID, changes.HasPath(local.Working.Path)) {
 			blocked.Paths = append(blocked.Paths, files[index].Path)
 		}
 	}

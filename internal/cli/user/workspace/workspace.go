@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -97,20 +98,20 @@ func FindCredentialsAndBase(ctx context.Context, repo *gitrepo.Repository, origi
 func OpenClone(ctx context.Context, directory string) (*gitrepo.Repository, *remote.Remote, error) {
 	repo, err := gitrepo.Open(ctx, directory)
 	if errors.Is(err, gitrepo.ErrNoWorkingCopy) {
-		return nil, nil, refusal.Refuse(refusal.CodeUsage, "Cannot use this directory: "+err.Error(), "Get a working copy:  git causal clone URL")
+		return nil, nil, advice.Refuse(refusal.CodeUsage, "Cannot use this directory: "+err.Error(), advice.NewRemedy("Get a working copy", advice.Run("git causal clone URL")))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	if original := repo.FindOriginalWorktree(); original != "" {
-		return nil, nil, refusal.Refuse(refusal.CodeUsage,
+		return nil, nil, advice.Refuse(refusal.CodeUsage,
 			"This directory is a copy of the worktree "+explain.FormatName(original)+". They share one branch and index, so a commit here can undo work done there.",
-			"Work there, or create a worktree and copy only your edited files into it:  git worktree add ../NAME")
+			advice.NewRemedy("Work there, or create a worktree and copy only your edited files into it", advice.Run("git worktree add ../NAME")))
 	}
 	origin, err := remote.New(ctx, repo.Git, repo.Config, repo.Config.Get("remote."+repo.Remote+".url"))
 	if errors.Is(err, remote.ErrInvalidURL) {
-		err = refusal.Refuse(refusal.CodeUsage, "Remote "+repo.Remote+" is not a lock server: "+err.Error()+".",
-			"Point it at one:  git remote set-url "+repo.Remote+" URL")
+		err = advice.Refuse(refusal.CodeUsage, "Remote "+repo.Remote+" is not a lock server: "+err.Error()+".",
+			advice.NewRemedy("Point it at one", advice.Run("git remote set-url", repo.Remote).With("URL")))
 	}
 	if err != nil {
 		return nil, nil, err
@@ -131,7 +132,7 @@ func ExplainMissingCredentials(err error) error {
 	if !errors.Is(err, remote.ErrNoCredentials) {
 		return err
 	}
-	return refusal.Refuse(api.CodeUnauthenticated, "No user name and token were found for this server.",
+	return advice.Refuse(api.CodeUnauthenticated, "No user name and token were found for this server.",
 		"In a script, pass --user and --token-stdin to setup or clone, or set "+remote.UserVariable+" and "+remote.TokenVariable+".")
 }
 

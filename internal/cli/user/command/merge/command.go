@@ -1,3 +1,4 @@
+// Package merge is "git causal merge".
 package merge
 
 import (
@@ -10,12 +11,13 @@ import (
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
 // NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options merging.MergeOptions
+	var options merge.Options
 	command := &cobra.Command{
 		Use:   "merge [BRANCH]",
 		Short: "Merge a branch, keeping the later edit of each file",

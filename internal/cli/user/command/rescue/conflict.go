@@ -14,8 +14,9 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/mergeplan"
-	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/merge"
+	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/rebasecheck"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -25,18 +26,6 @@ import (
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
 )
-
-// conflictRescue divides the versions of conflicted files into those to keep and those to save.
-type conflictRescue struct {
-	// kept are the entries that the index and the working tree get.
-	kept []gitrepo.File
-	// saved are the versions that leave the working copy, one per file.
-	saved []gitrepo.File
-	// superseded are further versions, which precede saved in the rescue branch's history.
-	superseded []gitrepo.File
-	// staged are the versions that only the index has. They precede superseded.
-	staged []gitrepo.File
-}
 
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
 // committing. The user's unfinished operation, and what it has resolved so far, stay intact.
@@ -88,7 +77,7 @@ func (r *rescuer) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	rescue, err := divideVersions(ctx, r.repo, plan, inventory, picked)
+	division, err := divideVersions(ctx, r.repo, plan, inventory, picked)
 	if err != nil {
 		return err
 	}
@@ -96,7 +85,7 @@ func (r *rescuer) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	for _, files := range [][]gitrepo.File{rescue.staged, rescue.superseded} {
+	for _, files := range [][]gitrepo.File{division.Staged, division.Superseded} {
 		if len(files) == 0 {
 			continue
 		}
@@ -104,14 +93,14 @@ func (r *rescuer) rescueInPlace(
 			return err
 		}
 	}
-	if saved, err = commitEntries(ctx, r.repo, saved, rescue.saved, restoreplan.ConflictRescueSubject); err != nil {
+	if saved, err = commitEntries(ctx, r.repo, saved, division.Saved, restoreplan.ConflictRescueSubject); err != nil {
 		return err
 	}
 	if err := r.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
 	result.addFiles(paths)
-	tree, err := r.repo.ReplaceInCommit(ctx, r.repo.Head, rescue.kept)
+	tree, err := r.repo.ReplaceInCommit(ctx, r.repo.Head, division.Kept)
 	if err == nil && keepsConflicts {
 		err = checkout.RestoreConflicts(ctx, r.repo, inventory)
 	} else if err == nil {
@@ -258,59 +247,38 @@ func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths [
 			advice.NewRemedy("Cancel the merge, and submit those commits on their own branch first", command))
 	}
 	command = command.Then(advice.Run("git causal merge", source))
-	return merging.RefuseConflicts(mergeplan.MergePlan{UndecidedPaths: paths}, merging.MergeOptions{}, command)
+	return merge.RefuseConflicts(nil, paths, merge.Options{}, command)
 }
 
-// divideVersions keeps the planned version, or that of HEAD where there is none. The versions in picked take
-// precedence over those in the index.
+// divideVersions reads the versions of the files of inventory, and divides them. picked is the result of rewrite.ListCollidingVersions.
 func divideVersions(
 	ctx context.Context, repo *gitrepo.Repository, plan mergeplan.MergePlan, inventory snapshot.Inventory, picked map[string]gitrepo.File,
-) (conflictRescue, error) {
-	var rescue conflictRescue
+) (division rescue.Division, _ error) {
 	unmerged, err := snapshot.ListUnmerged(ctx, repo)
 	if err != nil {
-		return rescue, err
+		return division, err
 	}
-	isPlanned := pathspec.MatchFiles(plan.CorrectedPaths)
+	isPlanned, isMerge := pathspec.MatchFiles(plan.CorrectedPaths), !repo.GetMergeHead().IsZero()
 	isConflict := pathspec.MatchFiles(slices.Concat(plan.StalePaths, plan.UndecidedPaths, plan.TextConflicts))
 	for _, local := range inventory.Files {
-		path, kept, saved := local.Working.Path, local.Committed, local.Working
-		if local.HasStagedOnlyEdit() {
-			rescue.staged = append(rescue.staged, local.Staged)
+		path := local.Working.Path
+		file := rescue.ConflictedFile{LocalVersions: local, HasMarkers: snapshot.HasWorkingMarkers(repo, path)}
+		if version, isPicked := picked[path]; isPicked {
+			file.Picked = &version
 		}
-		if file, isPicked := picked[path]; isPicked {
-			saved = file
-		} else if conflict, isUnmerged := unmerged[path]; isUnmerged {
-			saved = conflict.Theirs
+		if stages, isUnmerged := unmerged[path]; isUnmerged {
+			file.Unmerged = &stages
 		}
-		planned, err := repo.LookUpInTree(plan.Tree, path)
-		if err != nil {
-			return rescue, err
+		if isPlanned(path) || (isMerge && !isConflict(path)) {
+			planned, err := repo.LookUpInTree(plan.Tree, path)
+			if err != nil {
+				return division, err
+			}
+			file.Planned = &planned
 		}
-		isMerged := !repo.GetMergeHead().IsZero() && !isConflict(path)
-		if (isPlanned(path) || isMerged) && !positions.HasSameContent(planned, kept) {
-			kept, saved = planned, kept
-		}
-		working := local.Working
-		if _, isPicked := picked[path]; isPicked && !working.IsAbsent() && (working.ID == unmerged[path].Ours.ID || working.ID == unmerged[path].Theirs.ID) {
-			working.ID = kept.ID // The merge driver has left a stage on disk, which is no resolution by the user.
-		}
-		rescue.add(kept, saved, working, snapshot.HasWorkingMarkers(repo, path))
+		division.AddFile(file)
 	}
-	return rescue, nil
-}
-
-// add also saves a working file that the user has changed since the conflict. It counts as
-// the user's version unless it has conflict markers.
-func (r *conflictRescue) add(kept, saved, working gitrepo.File, hasMarkers bool) {
-	switch {
-	case positions.HasSameContent(working, kept) || positions.HasSameContent(working, saved):
-	case hasMarkers || working.IsAbsent():
-		r.superseded = append(r.superseded, working)
-	default:
-		r.superseded, saved = append(r.superseded, saved), working
-	}
-	r.kept, r.saved = append(r.kept, kept), append(r.saved, saved)
+	return division, nil
 }
 
 func commitEntries(

@@ -8,17 +8,16 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
-	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
-	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -36,13 +35,7 @@ type rescuePlanner struct {
 	tip oid.ID
 	// isSelected limits which edits are set aside only because another user holds their lock.
 	isSelected pathspec.Matcher
-	// groups has, for each changed file, the files that must stay with it.
-	groups map[filekey.Key][]string
-	// isCreatedOrDeleted has an entry for each path that differs between the pushed base and HEAD.
-	isCreatedOrDeleted map[string]bool
-
-	// dropped are the files whose committed changes are set aside.
-	dropped changeset.LocalFiles
+	dropped    rescue.DropSet
 	// isSquashed reports that the branch becomes one commit, because pushed commits bring in what is refused.
 	isSquashed bool
 }
@@ -61,10 +54,7 @@ type rebuiltBranch struct {
 func (r *rescuer) newRescuePlanner(
 	ctx context.Context, branch api.Branch, isSelected pathspec.Matcher,
 ) (_ *rescuePlanner, err error) {
-	p := &rescuePlanner{
-		rescuer: r, scope: branch.Scope, isSelected: isSelected,
-		groups: map[filekey.Key][]string{}, isCreatedOrDeleted: map[string]bool{}, dropped: changeset.LocalFiles{},
-	}
+	p := &rescuePlanner{rescuer: r, scope: branch.Scope, isSelected: isSelected}
 	if branch.Name == r.repo.Branch {
 		p.tip, err = branches.FetchBranch(ctx, r.repo, r.server, branch)
 		if err != nil {
@@ -75,34 +65,9 @@ func (r *rescuer) newRescuePlanner(
 	if err != nil {
 		return nil, err
 	}
-	for _, difference := range differences {
-		p.isCreatedOrDeleted[difference.New.Path] = difference.Old.IsAbsent() || difference.New.IsAbsent()
-	}
 	preview, err := positions.PreviewPush(ctx, r.repo, r.server, p.scope, r.repo.SharedBase, r.repo.Head)
-	for _, encoded := range preview.Groups {
-		group := sliceutil.MapSlice(encoded, api.DecodePath)
-		for _, path := range group {
-			p.groups[filekey.FromPath(path)] = group
-		}
-	}
+	p.dropped = rescue.NewDropSet(differences, preview.Groups)
 	return p, err
-}
-
-// dropFiles sets aside paths with their groups, and reports whether any is new.
-func (p *rescuePlanner) dropFiles(paths []string) bool {
-	oldCount := len(p.dropped)
-	for _, path := range paths {
-		key := filekey.FromPath(path)
-		if _, isDropped := p.dropped[key]; isDropped {
-			continue
-		}
-		p.dropped.Add(path)
-		for _, member := range p.groups[key] {
-			p.dropped.Add(member)
-		}
-	}
-	filestate.AddDirectorySidecars(p.dropped, p.isCreatedOrDeleted, filestate.MatchEveryPath)
-	return len(p.dropped) > oldCount
 }
 
 // planRescue returns the rebuilt branch and the files to set aside, among which every move is whole.
@@ -112,7 +77,7 @@ func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted changeset.Lo
 	if err := changed.AddUncommitted(ctx, repo); err != nil {
 		return rebuiltBranch{}, nil, err
 	}
-	// p.groups lacks a move that a merge brought in, and one whose ends are not in one commit.
+	// The groups of p.dropped lack a move that a merge brought in, and one whose ends are not in one commit.
 	moves, err := snapshot.ListNetMoves(ctx, repo, repo.SharedBase, repo.Head, changed.ListPaths())
 	if err != nil {
 		return rebuiltBranch{}, nil, err
@@ -122,7 +87,7 @@ func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted changeset.Lo
 		if err != nil {
 			return rebuilt, nil, err
 		}
-		rescued, err := p.rescuer.listRescuedFiles(ctx, p.dropped, rebuilt, uncommitted)
+		rescued, err := p.rescuer.listRescuedFiles(ctx, p.dropped.Files, rebuilt, uncommitted)
 		if err != nil {
 			return rebuilt, nil, err
 		}
@@ -135,11 +100,11 @@ func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted changeset.Lo
 			if changed.HasPath(path) {
 				uncommitted.Add(path)
 			}
-			if !changed.HasPath(path) || p.isCreatedOrDeleted[path] {
+			if !changed.HasPath(path) || p.dropped.IsCreatedOrDeleted[path] {
 				committedEnds = append(committedEnds, path)
 			}
 		}
-		if len(ends) == 0 || (!p.dropFiles(committedEnds) && !slices.ContainsFunc(ends, changed.HasPath)) {
+		if len(ends) == 0 || (!p.dropped.AddPaths(committedEnds) && !slices.ContainsFunc(ends, changed.HasPath)) {
 			return rebuilt, rescued, nil
 		}
 	}
@@ -175,13 +140,13 @@ func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch
 		switch {
 		case err != nil || len(rebuilt.refusedPaths) == 0:
 			return rebuilt, err
-		case p.dropFiles(rebuilt.refusedPaths):
+		case p.dropped.AddPaths(rebuilt.refusedPaths):
 		case !p.isSquashed:
 			p.isSquashed = true
 		default:
 			// The refusal names a file that is unchanged by now, so its cause is among the remaining changes.
 			paths, err := p.rescuer.repo.ListDifferentPaths(ctx, p.rescuer.repo.SharedBase, rebuilt.Tip)
-			if err != nil || !p.dropFiles(paths) {
+			if err != nil || !p.dropped.AddPaths(paths) {
 				return rebuilt, err
 			}
 		}
@@ -192,7 +157,7 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	if p.isSquashed {
 		rebuilt.Tip, err = p.squashBranch(ctx)
 	} else {
-		rebuilt.Repair, err = mergeplan.RepairBranch(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.ListPaths())
+		rebuilt.Repair, err = mergeplan.RepairBranch(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.Files.ListPaths())
 	}
 	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		return rebuiltBranch{refusedPaths: conflict.Paths}, nil
@@ -218,20 +183,12 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	preview, err := submission.PreviewLanding(ctx, p.rescuer.repo, p.rescuer.server, positions.PositionQuery{Scope: p.scope, Commits: []oid.ID{newTip}}, oldTip, false)
 	// A pushed commit still brings in such a file, so only a squash can omit it.
 	for _, edit := range preview.Unchosen {
-		if path := api.DecodePath(edit.Path); p.dropped.HasPath(path) {
+		if path := api.DecodePath(edit.Path); p.dropped.Files.HasPath(path) {
 			rebuilt.refusedPaths = append(rebuilt.refusedPaths, path)
 		}
 	}
-	isChoice := pathspec.MatchFiles(rebuilt.UndecidedPaths)
-	for _, refusal := range preview.Refusals {
-		switch path := api.DecodePath(refusal.Path); {
-		case submission.IsDiscard(refusal) && isChoice(path):
-			rebuilt.hasDiscard = true
-		case refusal.Code == api.CodeNoLock && !submission.IsDiscard(refusal):
-		case refusal.Code != api.CodeHeld || refusal.MissingLink != nil || p.isSelected.Match(path):
-			rebuilt.refusedPaths = append(rebuilt.refusedPaths, path)
-		}
-	}
+	refusedPaths, hasDiscard := rescue.ListRefusedPaths(preview.Refusals, rebuilt.UndecidedPaths, p.isSelected.Match)
+	rebuilt.refusedPaths, rebuilt.hasDiscard = append(rebuilt.refusedPaths, refusedPaths...), hasDiscard
 	return rebuilt, err
 }
 
@@ -243,7 +200,7 @@ func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired mergeplan.
 		return oid.Zero, err
 	}
 	if isShared {
-		repeated, err := mergeplan.RepairBranchOnto(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.ListPaths(), p.tip)
+		repeated, err := mergeplan.RepairBranchOnto(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.Files.ListPaths(), p.tip)
 		if err == nil {
 			repaired = repeated
 		} else if _, isConflict := errors.AsType[*rewrite.ConflictError](err); !isConflict {
@@ -281,7 +238,7 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 		return tip, err
 	}
 	squash := mergeplan.MergeContext{Scope: p.scope, IsSquash: true}
-	squash.OmittedPaths = slices.DeleteFunc(append(changedPaths, merge.Conflicts...), p.dropped.HasPath)
+	squash.OmittedPaths = slices.DeleteFunc(append(changedPaths, merge.Conflicts...), p.dropped.Files.HasPath)
 	for {
 		plan, err := mergeplan.PlanMerge(ctx, p.rescuer.repo, p.rescuer.server, merge, squash)
 		if err != nil {
@@ -324,7 +281,7 @@ func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
 	repo := p.rescuer.repo
 	differences, err := repo.Diff(ctx, repo.SharedBase, repo.Head)
 	differences = slices.DeleteFunc(differences, func(difference gitrepo.Difference) bool {
-		return p.dropped[filekey.FromPath(difference.New.Path)].Path != ""
+		return p.dropped.Files.HasPath(difference.New.Path)
 	})
 	if err != nil || len(differences) == 0 {
 		return repo.SharedBase, err

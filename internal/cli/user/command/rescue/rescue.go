@@ -26,9 +26,10 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lostwork"
-	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/merge"
+	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/rebasecheck"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -117,16 +118,23 @@ func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error
 	if err != nil {
 		return result, err
 	}
-	selection, err := r.selectRescued(ctx, branch, arguments)
-	switch {
-	case err != nil:
-	case !isInPlace:
-		err = r.rescueByRewriting(ctx, branch, selection, &result)
-	case notOnBranch != nil && (selection.needsAbort || len(selection.uncommitted) == 0):
+	selectors, err := selection.ParseUniqueSelectors(r.repo, arguments)
+	if err != nil {
+		return result, err
+	}
+	selected, err := r.selectRescued(ctx, branch, selectors)
+	if err != nil {
+		return result, err
+	}
+	switch selected.ChooseMethod(!isInPlace, notOnBranch == nil) {
+	case rescue.MethodNone:
+	case rescue.MethodRewrite:
+		err = r.rescueByRewriting(ctx, branch, selected, selection.NewFilter(selectors), &result)
+	case rescue.MethodInPlace:
+		err = r.rescueInPlace(ctx, branch, selected.Uncommitted, &result)
+	case rescue.MethodAfterOperation:
 		err = notOnBranch
-	case len(selection.uncommitted) > 0:
-		err = r.rescueInPlace(ctx, branch, selection.uncommitted, &result)
-	case len(selection.committed) > 0:
+	case rescue.MethodAfterResolution:
 		err = refusal.ExplainError(checkout.RefuseUnmergedPaths(ctx, r.repo, slices.Sorted(maps.Keys(unmerged))))
 	}
 	if err != nil || len(result.Files) == 0 {
@@ -180,68 +188,25 @@ func explainUnfinishedRescue(branch string, err error) error {
 	return fmt.Errorf("your versions are saved on branch %s, but the working copy was not updated: %w", branch, err)
 }
 
-// rescueSelection is what the user has named, and what status reports as unable to land.
-type rescueSelection struct {
-	matcher                pathspec.Matcher
-	committed, uncommitted changeset.LocalFiles
-	// ignoredPaths are those of uncommitted that Git ignores.
-	ignoredPaths []string
-	// needsAbort reports a committed change, which cannot be removed during an unfinished Git operation.
-	needsAbort bool
-}
-
-func (r *rescuer) selectRescued(ctx context.Context, branch api.Branch, arguments []string) (rescueSelection, error) {
-	selectors, err := selection.ParseUniqueSelectors(r.repo, arguments)
-	selection := rescueSelection{matcher: selection.NewFilter(selectors), committed: changeset.LocalFiles{}, uncommitted: changeset.LocalFiles{}}
-	if err != nil {
-		return selection, err
+func (r *rescuer) selectRescued(ctx context.Context, branch api.Branch, selectors []pathspec.Selector) (_ rescue.Selection, err error) {
+	var clone rescue.Clone
+	if clone.Reports, err = r.checker.AssessChanges(ctx); err != nil {
+		return rescue.Selection{}, err
 	}
-	reports, err := r.checker.AssessChanges(ctx)
-	if err != nil {
-		return selection, err
+	if clone.IsUnpushed, err = filestate.FindUnpushedFiles(ctx, r.repo, r.repo.Branch); err != nil {
+		return rescue.Selection{}, err
 	}
-	isUnpushed, err := filestate.FindUnpushedFiles(ctx, r.repo, r.repo.Branch)
-	if err != nil {
-		return selection, err
+	if clone.IgnoredPaths, err = r.guard.ListIgnoredObstacles(ctx, branch, selectors); err != nil {
+		return rescue.Selection{}, err
 	}
-	named := changeset.LocalFiles{}
+	var namedPaths []string
 	for _, selector := range selectors {
 		if selector.IsSingleFile() {
-			named.Add(selector.Path)
+			namedPaths = append(namedPaths, selector.Path)
 		}
 	}
-	for _, report := range reports {
-		key := filekey.FromPath(report.Path)
-		if _, isNamed := named[key]; !isNamed && (!report.IsUnpushableEdit() || !selection.matcher.Match(report.Path)) {
-			continue
-		}
-		isUncommitted := report.Change == changeset.ChangeUncommitted
-		selection.needsAbort = selection.needsAbort || report.HasStaleCommit || !isUncommitted
-		if isUncommitted {
-			selection.uncommitted.Add(report.Path)
-		} else if isUnpushed[key] {
-			selection.committed.Add(report.Path)
-		}
-	}
-	if selection.ignoredPaths, err = r.guard.ListIgnoredObstacles(ctx, branch, selectors); err != nil {
-		return selection, err
-	}
-	// A file that an unpushed commit has untracked may have private content.
-	selection.ignoredPaths = slices.DeleteFunc(selection.ignoredPaths, func(path string) bool { return isUnpushed[filekey.FromPath(path)] })
-	for _, path := range selection.ignoredPaths {
-		selection.uncommitted.Add(path)
-	}
-	for key, file := range named {
-		if _, isUncommitted := selection.uncommitted[key]; isUnpushed[key] || !isUncommitted {
-			selection.committed.Add(file.Path)
-		}
-	}
-	// A rewrite needs an abort first, and these edits must be saved before that.
-	editedPaths, err := branches.ListEditsInConflicts(ctx, r.repo)
-	if slices.ContainsFunc(editedPaths, pathspec.MatchFiles(named.ListPaths())) {
-		selection.needsAbort = false
-	}
-	return selection, err
+	clone.EditedConflicts, err = branches.ListEditsInConflicts(ctx, r.repo)
+	return rescue.Select(clone, namedPaths, selection.NewFilter(selectors).Match), err
 }
 
 // commitRescuedFiles returns the uncommitted versions of rescued, and a copy of HEAD with them on top. It moves no
@@ -269,24 +234,24 @@ func commitRescuedFiles(
 // rescueByRewriting saves a copy of HEAD with the uncommitted changes that it takes, and then moves
 // to the rebuilt branch. The copy depends only on those, so a repeated attempt reuses the rescue branch.
 func (r *rescuer) rescueByRewriting(
-	ctx context.Context, branch api.Branch, selection rescueSelection, result *Result,
+	ctx context.Context, branch api.Branch, selected rescue.Selection, isSelected pathspec.Matcher, result *Result,
 ) error {
-	planner, err := r.newRescuePlanner(ctx, branch, selection.matcher)
+	planner, err := r.newRescuePlanner(ctx, branch, isSelected)
 	if err != nil {
 		return err
 	}
-	planner.dropFiles(selection.committed.ListPaths())
-	rebuilt, rescued, err := planner.planRescue(ctx, selection.uncommitted)
+	planner.dropped.AddPaths(selected.Committed.ListPaths())
+	rebuilt, rescued, err := planner.planRescue(ctx, selected.Uncommitted)
 	if err != nil || len(rescued) == 0 {
-		return cmp.Or(err, merging.RefuseConflicts(rebuilt.MergePlan, merging.MergeOptions{}, advice.Run("git causal merge")))
+		return cmp.Or(err, merge.RefuseConflicts(rebuilt.StalePaths, rebuilt.UndecidedPaths, merge.Options{}, advice.Run("git causal merge")))
 	}
-	if err := rebasecheck.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selection.uncommitted); err != nil {
+	if err := rebasecheck.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selected.Uncommitted); err != nil {
 		return err
 	}
 	if rebuilt.Tip, err = planner.restorePushedVersions(ctx, rebuilt.Tip); err != nil {
 		return err
 	}
-	inventory, saved, err := commitRescuedFiles(ctx, r.repo, rescued, selection.ignoredPaths)
+	inventory, saved, err := commitRescuedFiles(ctx, r.repo, rescued, selected.IgnoredPaths)
 	if err != nil {
 		return err
 	}

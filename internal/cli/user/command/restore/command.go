@@ -9,13 +9,13 @@ import (
 	"causal.example/causal/internal/cli/user/command/status"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
-	"causal.example/causal/internal/cli/user/restoreplan"
+	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
 // NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options restoreplan.RestoreOptions
+	var options restore.Options
 	command := &cobra.Command{
 		Use:   "restore [--overwrite] [--to PATH] REVISION PATH...",
 		Short: "Put an earlier, retracted or rescued version of a file back",

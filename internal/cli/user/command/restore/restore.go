@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/restoreplan"
 	"causal.example/causal/internal/cli/user/selection"
@@ -73,7 +74,7 @@ type RestoredFile struct {
 
 // Restore locks assets at their current paths, and gives them and their sidecars the versions of a revision, as
 // uncommitted changes. It changes no file unless it can change all.
-func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptions) (Result, error) {
+func (r *restorer) Restore(ctx context.Context, options restore.Options) (Result, error) {
 	result := Result{Files: []RestoredFile{}, Locks: []api.Lock{}}
 	if err := branches.RequireBranch(ctx, r.repo, options.BuildCommand()); err != nil {
 		return result, err
@@ -130,7 +131,7 @@ func (r *restorer) Restore(ctx context.Context, options restoreplan.RestoreOptio
 var abbreviatedIDPattern = regexp.MustCompile(`^[0-9a-f]{7,39}$`)
 
 // expandLoggedRevision completes an abbreviated id that the clone lacks from the chains of options.Paths. It returns any other name unchanged.
-func (r *restorer) expandLoggedRevision(ctx context.Context, scope string, options restoreplan.RestoreOptions) (string, error) {
+func (r *restorer) expandLoggedRevision(ctx context.Context, scope string, options restore.Options) (string, error) {
 	name := options.Revision
 	if !abbreviatedIDPattern.MatchString(name) {
 		return name, nil
@@ -221,7 +222,7 @@ func parseRestoreDestination(repo *gitrepo.Repository, argument string, assetCou
 }
 
 // applyRestore reports each asset, and each sidecar that replaces an edit.
-func applyRestore(ctx context.Context, repo *gitrepo.Repository, plan restoreplan.RestorePlan) ([]RestoredFile, error) {
+func applyRestore(ctx context.Context, repo *gitrepo.Repository, plan restore.Plan) ([]RestoredFile, error) {
 	files, replaced, err := restoreplan.PrepareRestoredFiles(ctx, repo, plan)
 	if err != nil {
 		return nil, err

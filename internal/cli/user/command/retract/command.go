@@ -14,7 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/command/status"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
-	"causal.example/causal/internal/cli/user/push"
+	"causal.example/causal/internal/cli/user/plan/retract"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/workspace"
 )
@@ -24,7 +24,7 @@ const maxListedGroups = 5
 
 // NewCommand returns the command with its flags.
 func NewCommand(a *invocation.Invocation) *cobra.Command {
-	var options push.RetractOptions
+	var options retract.Options
 	command := &cobra.Command{
 		Use:   "retract [--branch BRANCH] [--user USER] [PATH...]",
 		Short: "Void edits that will never land, so that nobody has to build on them",

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -19,7 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/notice"
-	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/retract"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/selection"
@@ -54,12 +53,16 @@ type Result struct {
 }
 
 // Retract voids the trailing links of one file's chain, or all unlanded edits that any other selection matches.
-func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (Result, error) {
+func (r *retractor) Retract(ctx context.Context, options retract.Options) (Result, error) {
 	result := Result{
 		Voided: []api.VoidedEdits{}, Kept: []api.KeptEdits{}, IsDryRun: options.IsDryRun,
 		Freshness: filestate.NewFreshness(time.Now(), false),
 	}
-	paths, isOneFile, err := parseRetractSelection(r.repo, options)
+	selectors, err := selection.ParseUniqueSelectors(r.repo, options.Paths)
+	if err != nil {
+		return result, err
+	}
+	paths, isOneFile, err := retract.SelectPaths(selectors, options)
 	if err != nil {
 		return result, err
 	}
@@ -87,7 +90,7 @@ func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (R
 		})
 		if err != nil || !isOneFile || len(report.Voided)+len(report.Kept) > 0 {
 			result.Voided, result.Kept = report.Voided, report.Kept
-			push.RecordRetract(r.store, r.reporter, result.Voided, options)
+			recordRetract(r.store, r.reporter, result.Voided, options)
 			return result, err
 		}
 		return result, advice.Refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
@@ -96,7 +99,7 @@ func (r *retractor) Retract(ctx context.Context, options push.RetractOptions) (R
 	chain, err = r.retractFile(ctx, chain, paths[0], options)
 	result.Chain, result.Voided = &chain, append(result.Voided, chain.Voided...)
 	if err == nil {
-		push.RecordRetract(r.store, r.reporter, result.Voided, options)
+		recordRetract(r.store, r.reporter, result.Voided, options)
 		notice.NotifyInfo(r.reporter, addedNotice)
 	}
 	return result, err
@@ -128,50 +131,25 @@ func describeAddedFiles(ctx context.Context, server *connection.Connection, repo
 	}
 }
 
-// parseRetractSelection returns the paths from the root, and whether options may name one file and nothing else.
-func parseRetractSelection(repo *gitrepo.Repository, options push.RetractOptions) (paths []string, isOneFile bool, err error) {
-	selectors, err := selection.ParseUniqueSelectors(repo, options.Paths)
-	if err != nil {
-		return nil, false, err
-	}
-	for _, selector := range selectors {
-		if selector.Kind == pathspec.KindGlob {
-			return nil, false, advice.Refuse(refusal.CodeUsage,
-				explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
-		}
-		paths = append(paths, cmp.Or(selector.Path, "."))
-	}
-	hasFilter := options.Branch != "" || options.User != ""
-	isOneFile = !hasFilter && len(selectors) == 1 && selectors[0].IsSingleFile()
-	switch {
-	case !hasFilter && len(paths) == 0:
-		err = advice.Refuse(refusal.CodeUsage, "Name a file, a directory, --branch or --user.")
-	case options.Revision != "" && !isOneFile:
-		err = advice.Refuse(refusal.CodeUsage, "The option --revision needs one file, and no --branch or --user.")
-	}
-	return paths, isOneFile, err
-}
-
 // retractFile voids the trailing links of chain. The ledger records the attempt,
 // so that repeating it after an unknown outcome voids no further link.
 func (r *retractor) retractFile(
-	ctx context.Context, chain api.Chain, path string, options push.RetractOptions,
+	ctx context.Context, chain api.Chain, path string, options retract.Options,
 ) (api.Chain, error) {
 	ledger, err := r.store.ReadLedger()
 	if err != nil {
 		return chain, err
 	}
 	ledgerKey := chain.Scope + ":" + string(filekey.FromPath(path))
-	request, err := buildRetractRequest(chain, path, options)
+	request, isDone, err := retract.PlanFile(chain, path, options, ledger.Retracting[ledgerKey])
 	switch {
-	case err == nil && options.IsDryRun:
-		return r.server.Retract(ctx, request)
-	case isRetractedFrom(chain, ledger.Retracting[ledgerKey]) && request.Revision == "":
+	case isDone:
 		notice.NotifyInfo(r.reporter, "Your previous retract of "+explain.FormatName(path)+
 			" took effect, so nothing more was retracted.")
-		err = nil
 	case err != nil:
 		return chain, err
+	case options.IsDryRun:
+		return r.server.Retract(ctx, request)
 	default:
 		err = r.store.UpdateLedger(func(ledger *localstate.Ledger) {
 			ledger.Retracting[ledgerKey] = request.ExpectedHead
@@ -188,28 +166,12 @@ func (r *retractor) retractFile(
 	return chain, cmp.Or(err, ledgerErr)
 }
 
-// isRetractedFrom reports whether chain has revision, and it and all later links are void.
-func isRetractedFrom(chain api.Chain, revision string) bool {
-	index := slices.IndexFunc(chain.Links, func(link api.Link) bool { return link.Revision == revision })
-	return index >= 0 && !slices.ContainsFunc(chain.Links[index:], func(link api.Link) bool { return !link.Void })
-}
-
-func buildRetractRequest(chain api.Chain, path string, options push.RetractOptions) (api.RetractRequest, error) {
-	request := api.RetractRequest{Scope: chain.Scope, Path: path, Reason: options.Reason, DryRun: options.IsDryRun}
-	matchCount := 0
-	for _, link := range chain.Links {
-		if link.Void {
-			continue
-		}
-		request.ExpectedHead = link.Revision
-		if options.Revision != "" && strings.HasPrefix(link.Revision, strings.ToLower(options.Revision)) {
-			request.Revision = cmp.Or(request.Revision, link.Revision)
-			matchCount++
-		}
+// recordRetract records the edits that a retract has voided.
+func recordRetract(store *localstate.Store, reporter notice.Reporter, voided []api.VoidedEdits, options retract.Options) {
+	if options.IsDryRun || len(voided) == 0 {
+		return
 	}
-	if options.Revision != "" && matchCount != 1 {
-		return request, advice.Refuse(refusal.CodeUsage, explain.FormatName(options.Revision)+" does not name exactly one edit of "+explain.FormatName(path)+".",
-			advice.NewRemedy("List its edits", advice.Run("git causal log", path)))
-	}
-	return request, nil
+	push.ReportRecordFailure(reporter, store.UpdatePushRecord(func(record *localstate.PushRecord) {
+		record.Retracts = append(record.Retracts, localstate.Retract{Voided: slices.Clone(voided), Reason: options.Reason, Time: time.Now()})
+	}))
 }

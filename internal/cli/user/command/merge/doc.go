@@ -1,2 +1,0 @@
-// Package merge is "git causal merge".
-package merge

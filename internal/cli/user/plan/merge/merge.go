@@ -1,0 +1,89 @@
+// Package merge decides what "git causal merge" asks, locks and reports. It does no I/O.
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/refusal"
+)
+
+// Options are the arguments of the command.
+type Options struct {
+	// Source is a branch on the server. It defaults to the current branch.
+	Source string
+	// Ours and Theirs choose a side for the files that both sides edited.
+	Ours, Theirs []string
+	// Squash makes one commit with a single parent, whose trailers keep the positions of a merge.
+	Squash bool
+}
+
+// RefuseConflicts returns nil if the user has nothing to decide. stalePaths have an unpushed change that lacks the
+// head, and undecidedPaths need the choice of a side. command repeats the merge.
+func RefuseConflicts(stalePaths, undecidedPaths []string, options Options, command advice.Script) error {
+	if paths := stalePaths; len(paths) > 0 {
+		return advice.Refuse(refusal.CodeMergeConflict,
+			"Your unpushed change to "+refusal.SummarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
+			advice.NewRemedy("Save your version to a branch of its own, then merge",
+				advice.Run("git causal rescue", paths...), AddChoices(command, options.Ours, options.Theirs)))
+	}
+	paths := undecidedPaths
+	if len(paths) == 0 {
+		return nil
+	}
+	ours, theirs := slices.Concat(options.Ours, paths), slices.Concat(options.Theirs, paths)
+	summary := refusal.SummarizePaths(paths)
+	return advice.Refuse(
+		refusal.CodeMergeConflict,
+		"The branches have conflicting versions of "+summary+", which cannot be merged. Nothing was changed.",
+		advice.NewRemedy("Keep this branch's version", AddChoices(command, ours, options.Theirs)),
+		advice.NewRemedy("Or take the other one", AddChoices(command, options.Ours, theirs)),
+	)
+}
+
+// AddChoices returns command with the options that choose a side for each of ours and theirs.
+func AddChoices(command advice.Script, ours, theirs []string) advice.Script {
+	for _, path := range ours {
+		command = command.With("--ours", path)
+	}
+	for _, path := range theirs {
+		command = command.With("--theirs", path)
+	}
+	return command
+}
+
+// DescribeOutcome says what a merge did to a file of the branch, as the start of a sentence.
+func DescribeOutcome(ours, merged gitrepo.File) string {
+	switch {
+	case ours.IsAbsent() && merged.IsAbsent():
+		return "Did not add"
+	case merged.IsAbsent():
+		return "Deleted"
+	case ours.IsAbsent():
+		return "Added"
+	case ours.ID == merged.ID:
+		return "Kept this branch's version of"
+	default:
+		return "Replaced this branch's version of"
+	}
+}
+
+// GroupLockRequests returns one request per branch and revisions that locks are based on. currentBranch is the default.
+func GroupLockRequests(locks []api.PlannedLock, currentBranch string) (requests []api.LockRequest) {
+	for _, lock := range locks {
+		branch := cmp.Or(lock.Branch, currentBranch)
+		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
+			return request.Branch == branch && request.BaseRevision == lock.BaseRevision &&
+				slices.Equal(request.MergedRevisions, lock.MergedRevisions)
+		})
+		if index < 0 {
+			request := api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, MergedRevisions: lock.MergedRevisions, SkipMergeable: true}
+			index, requests = len(requests), append(requests, request)
+		}
+		requests[index].Paths = append(requests[index].Paths, lock.Path)
+	}
+	return requests
+}
