@@ -137,6 +137,9 @@ type Message []any
 // Render returns the lines of m and the remedies among them.
 func (m Message) Render() (lines []string, remedies []api.Remedy) {
 	for _, part := range m {
+		if variadicParts, isVariadic := part.([]any); isVariadic {
+			part = Message(variadicParts)
+		}
 		switch part := part.(type) {
 		case []string:
 			lines = append(lines, part...)

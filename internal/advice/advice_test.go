@@ -29,7 +29,7 @@ func TestScriptsThatShareAPrefixStayApart(t *testing.T) {
 
 func TestOnlyATypedRemedyBecomesACommand(t *testing.T) {
 	refusal := Refuse(api.CodeHeld, "a is locked.", []string{"Reason:  git push --force"},
-		Message{NewRemedy("Wait", Run("git causal lock --wait", "a\nb"))}, NewRemedy("Or start a branch", Run("git switch -c NAME")))
+		[]any{NewRemedy("Wait", Run("git causal lock --wait", "a\nb"))}, NewRemedy("Or start a branch", Run("git switch -c NAME")))
 	require.Equal(t, []api.Remedy{
 		{Description: "Wait", Commands: [][]string{{"git", "causal", "lock", "--wait", "a\nb"}}},
 		{Description: "Or start a branch", Commands: [][]string{{"git", "switch", "-c", "NAME"}}, Placeholders: []string{"NAME"}},
