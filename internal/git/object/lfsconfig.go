@@ -9,12 +9,24 @@ const LFSConfigName = ".lfsconfig"
 // use another server than the remote's. It omits the values, which can contain passwords.
 func ListLFSEndpointKeys(content []byte) (keys []string) {
 	for setting := range parseConfig(content) {
-		isGlobal := setting.section == "lfs" && (setting.key == "url" || setting.key == "pushurl")
-		isPerRemote := strings.HasPrefix(setting.section, "remote.") &&
-			(setting.key == "lfsurl" || setting.key == "lfspushurl")
-		if (isGlobal || isPerRemote) && setting.value != "" {
+		if setting.isLFSEndpoint() && setting.value != "" {
 			keys = append(keys, setting.section+"."+setting.key)
 		}
 	}
 	return keys
+}
+
+// ListLFSEndpointURLs returns the values of such keys that apply to the remote called remoteName.
+func ListLFSEndpointURLs(content []byte, remoteName string) (urls []string) {
+	for setting := range parseConfig(content) {
+		if setting.isLFSEndpoint() && (setting.section == "lfs" || setting.section == "remote."+remoteName) {
+			urls = append(urls, setting.value)
+		}
+	}
+	return urls
+}
+
+func (s configSetting) isLFSEndpoint() bool {
+	return (s.section == "lfs" && (s.key == "url" || s.key == "pushurl")) ||
+		(strings.HasPrefix(s.section, "remote.") && (s.key == "lfsurl" || s.key == "lfspushurl"))
 }

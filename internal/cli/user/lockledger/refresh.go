@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/branches"
@@ -107,4 +109,50 @@ func (r *Reconciler) RefreshBranchView(ctx context.Context, refresh func(context
 		return "", err
 	}
 	return branch.Scope, cmp.Or(RememberScope(r.repo, r.store, branch), refresh(ctx, branch.Scope))
+}
+
+// ViewRefresh says how ConnectAndRefresh refreshes a view.
+type ViewRefresh struct {
+	// Scope defaults to that of the current branch.
+	Scope string
+	Run   func(ctx context.Context, scope string) error
+	// AcceptsStale also refreshes from a replica without a majority, which still has newer records than the view.
+	AcceptsStale bool
+}
+
+// ConnectAndRefresh is Connect, followed by refresh. It returns the view's scope, or refresh.Scope after a failure to connect.
+// All three reads share one round trip if the branch is still in the scope that the ledger remembers.
+func (r *Reconciler) ConnectAndRefresh(ctx context.Context, refresh ViewRefresh) (own Contact, scope string, err error) {
+	ledger, err := r.store.ReadLedger()
+	if err != nil {
+		return own, refresh.Scope, err
+	}
+	expectedScope := cmp.Or(refresh.Scope, ledger.Scopes[r.repo.Branch])
+	if len(ledger.Releasing) > 0 {
+		expectedScope = "" // The view must show the releases that Connect sends.
+	}
+	earlyContext, cancel := context.WithCancel(ctx)
+	var earlyRefresh errgroup.Group
+	defer func() { cancel(); _ = earlyRefresh.Wait() }() // Only a result that was needed counts.
+	if expectedScope != "" {
+		earlyRefresh.Go(func() error { return refresh.Run(earlyContext, expectedScope) })
+	}
+	if refresh.Scope == "" && r.repo.Branch != "" {
+		r.server.Early.StartBranch(earlyContext, r.repo.Branch)
+		defer r.server.Early.Discard()
+	}
+	if own, err = r.Connect(ctx); err != nil && (!refresh.AcceptsStale || !errors.Is(err, connection.ErrStale)) {
+		return own, refresh.Scope, err
+	}
+	finishRefresh := func(ctx context.Context, scope string) error {
+		if scope == expectedScope {
+			return earlyRefresh.Wait()
+		}
+		return refresh.Run(ctx, scope)
+	}
+	if refresh.Scope != "" {
+		return own, refresh.Scope, finishRefresh(ctx, refresh.Scope)
+	}
+	scope, err = r.RefreshBranchView(ctx, finishRefresh)
+	return own, scope, err
 }

@@ -61,18 +61,12 @@ func (l *lister) ListLocks(ctx context.Context, options Options) (lockledger.Loc
 	if err != nil {
 		return lockledger.LocksResult{}, err
 	}
-	scope := options.Scope
-	// A replica without a majority still has newer records than the view.
-	own, err := l.reconciler.Connect(ctx)
-	if err == nil || errors.Is(err, connection.ErrStale) {
-		if scope == "" {
-			scope, err = l.reconciler.RefreshBranchView(ctx, func(ctx context.Context, scope string) error {
-				return lockledger.RefreshView(ctx, l.server, l.store, scope)
-			})
-		} else {
-			err = lockledger.RefreshView(ctx, l.server, l.store, scope)
-		}
-	}
+	own, scope, err := l.reconciler.ConnectAndRefresh(ctx, lockledger.ViewRefresh{
+		Scope: options.Scope, AcceptsStale: true,
+		Run: func(ctx context.Context, scope string) error {
+			return lockledger.RefreshView(ctx, l.server, l.store, scope)
+		},
+	})
 	if err != nil && !connection.IsOffline(err) {
 		return lockledger.LocksResult{}, err
 	}

@@ -4,9 +4,7 @@ package unlock
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"path"
 	"slices"
 
 	"causal.example/causal/api"
@@ -21,7 +19,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
-	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/release"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -70,195 +68,139 @@ type Result struct {
 	filestate.Freshness
 }
 
-// Unlock releases locks in the current branch's scope, or queues that offline.
+// Unlock releases locks in the current branch's scope, or queues that offline. Usually it takes two round trips.
 func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) {
 	result := Result{Released: []api.Lock{}, Queued: []api.Lock{}}
-	scope, held, err := u.listOwnLocks(ctx, &result.Freshness)
-	if err != nil {
-		return result, err
-	}
 	selectors, err := selection.ParseUniqueSelectors(u.repo, options.Paths)
 	if err != nil {
 		return result, err
 	}
-	if result.OtherScopeLocks, err = lockset.ListOtherScopeLocks(u.repo, u.server, u.store, scope, options.Paths); err != nil {
-		return result, err
-	}
-	if !result.IsOffline {
-		err = cancelLockRequests(ctx, u.server, u.store, scope, selectors, held)
-		result.IsOffline = connection.IsOffline(err)
-		if err != nil && !result.IsOffline {
-			return result, err
-		}
-	}
-	locks, err := u.selectLocksToRelease(held, selectors, options.Force)
+	request := release.Request{Selectors: selectors, IsForced: options.Force}
+	state, err := u.readSnapshot(ctx, request, options.Paths, &result)
 	if err != nil {
 		return result, err
 	}
-	foreign, err := findForeignLocks(ctx, u.server, u.reporter, scope, selectors, held, result.IsOffline, options.Force)
+	plan, err := release.Decide(request, state)
 	if err != nil {
 		return result, err
 	}
-	if err := u.manager.RecommitResetCarry(ctx); err != nil {
-		return result, err
+	if message := plan.DescribeKept(); message != nil {
+		notice.NotifyInfo(u.reporter, message)
 	}
-	edits, err := u.checker.FindLockedEdits(ctx, locks)
+	foreignIDs, err := u.findForeignLocks(ctx, request, state.Scope, plan.UnheldPaths)
 	if err != nil {
 		return result, err
 	}
-	if len(edits) > 0 && !options.Force {
-		paths := sliceutil.MapSlice(locks, lockset.GetLockPath)
-		force := advice.NewRemedy("Or release the locks anyway", advice.Run("git causal unlock --force", sliceutil.MapSlice(paths, u.repo.GetRelativePath)...))
-		return result, cmp.Or(guard.RefuseUnchosenPaths(ctx, u.repo, paths, force), filestate.RefuseLockedEdits(u.repo, locks, edits))
+	edits, err := u.findEdits(ctx, plan.Released, options.Force)
+	if err != nil {
+		return result, err
 	}
-	if len(foreign) > 0 {
-		reply, err := u.server.Release(ctx, api.ReleaseRequest{LockIDs: foreign, Force: true, Reason: options.Reason})
+	if len(foreignIDs) > 0 {
+		reply, err := u.server.Release(ctx, api.ReleaseRequest{LockIDs: foreignIDs, Force: true, Reason: options.Reason})
 		if err != nil {
 			return result, err
 		}
 		result.Released = append(result.Released, reply.Released...)
 	}
-	if err := u.reconciler.QueueReleases(ctx, locks, edits, result.IsOffline); err != nil {
+	if err := u.releaseOwnLocks(ctx, plan.Released, edits, &result); err != nil {
 		return result, err
 	}
-	if result.IsOffline {
-		result.Queued = append(result.Queued, locks...)
-		return result, u.manager.DropUnusedCarries(ctx, scope, locks)
-	}
-	released, err := u.reconciler.SendReleases(ctx, locks)
-	result.Released = append(result.Released, released...)
-	if connection.IsOffline(err) {
-		result.Queued, result.IsOffline, err = locks, true, nil
-	}
-	if err != nil {
-		return result, err
-	}
-	return result, u.manager.DropUnusedCarries(ctx, scope, locks)
+	return result, u.manager.DropUnusedCarries(ctx, state.Scope, plan.Released)
 }
 
-// cancelLockRequests stops the user's earlier lock requests for the selected files that are not
-// in held, and adds the locks that they have taken meanwhile. For the others, the release stops them.
-func cancelLockRequests(
-	ctx context.Context, server *connection.Connection, store *localstate.Store, scope string, selectors []pathspec.Selector, held map[filekey.Key]api.Lock,
-) error {
-	request := api.CancelRequest{Scope: scope}
-	isAll := len(selectors) == 0
-	for _, selector := range selectors {
-		isAll = isAll || !selector.IsSingleFile()
-		if _, isHeld := lockset.FindCoveringLock(held, selector.Path); !isHeld {
-			request.Paths = slices.Compact(append(request.Paths, selector.Path, filekey.GetGroupPath(selector.Path)))
+// readSnapshot reads the user's locks from the server, or else from the ledger. It sets result.Freshness and result.OtherScopeLocks.
+func (u *unlocker) readSnapshot(ctx context.Context, request release.Request, arguments []string, result *Result) (release.Snapshot, error) {
+	matcher := selection.NewFilter(request.Selectors)
+	state := release.Snapshot{
+		Held: map[filekey.Key]api.Lock{}, WorkingCopy: u.server.Remote.WorkingCopy,
+		IsSelected: func(lockPath string) bool { return lockset.SelectsLock(u.repo, matcher, lockPath) },
+	}
+	var err error
+	_, state.Scope, err = u.reconciler.ConnectAndRefresh(ctx, lockledger.ViewRefresh{Run: u.reconciler.RefreshViewQuickly})
+	if state.IsOffline = connection.IsOffline(err); err != nil && !state.IsOffline {
+		return state, err
+	}
+	ledger, err := u.store.ReadLedger()
+	if err == nil && state.Scope == "" {
+		state.Scope, err = filestate.GuessScope(ctx, u.repo, ledger)
+	}
+	if err != nil {
+		return state, err
+	}
+	for _, lock := range slices.AppendSeq(lockledger.ListQueuedLocks(ledger), maps.Values(ledger.Held)) {
+		if lock.Scope == state.Scope && lockset.IsUsersLock(u.server, &lock) {
+			state.Held[filekey.FromPath(lock.Path)] = lock
 		}
 	}
-	if isAll {
-		request.Paths = nil
-	} else if len(request.Paths) == 0 {
-		return nil
+	if cancel, isNeeded := release.BuildCancelRequest(request, state); isNeeded && !state.IsOffline {
+		err := u.cancelLockRequests(ctx, cancel, state.Held)
+		if state.IsOffline = connection.IsOffline(err); err != nil && !state.IsOffline {
+			return state, err
+		}
 	}
-	reply, err := server.CancelLockRequests(ctx, request)
+	checkpoint, checkpointError := u.store.ReadCheckpoint(state.Scope)
+	result.Freshness = filestate.NewFreshness(checkpoint.UpdatedAt, state.IsOffline)
+	result.OtherScopeLocks, err = lockset.ListOtherScopeLocks(u.repo, u.server, u.store, state.Scope, arguments)
+	return state, cmp.Or(checkpointError, err)
+}
+
+// cancelLockRequests sends request, and adds to held the locks that the canceled requests have taken meanwhile.
+func (u *unlocker) cancelLockRequests(ctx context.Context, request api.CancelRequest, held map[filekey.Key]api.Lock) error {
+	reply, err := u.server.CancelLockRequests(ctx, request)
 	if err != nil {
-		return lockledger.RecordOffline(store, err)
+		return lockledger.RecordOffline(u.store, err)
 	}
 	for _, lock := range reply.Locks {
 		held[filekey.FromPath(lock.Path)] = lock
 	}
-	return store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.SeenVersion = reply.Version })
+	return u.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.SeenVersion = reply.Version })
 }
 
-// selectLocksToRelease returns those of held that selectors match. The locks of
-// another working copy, whose edits cannot be seen from here, need both a path and isForced.
-func (u *unlocker) selectLocksToRelease(
-	held map[filekey.Key]api.Lock, selectors []pathspec.Selector, isForced bool,
-) ([]api.Lock, error) {
-	var refusals []*api.Refusal
-	for _, selector := range selectors {
-		if lock, _ := lockset.FindCoveringLock(held, selector.Path); lockset.IsHeldElsewhere(u.server, &lock) && !isForced {
-			refusals = append(refusals, explain.RefuseReleaseElsewhere(&lock))
+// findForeignLocks returns the ids of the locks of other users on unheldPaths, which request releases by force.
+func (u *unlocker) findForeignLocks(ctx context.Context, request release.Request, scope string, unheldPaths []string) (lockIDs []string, _ error) {
+	for _, path := range unheldPaths {
+		locks, _, err := u.server.ListLocks(ctx, client.LockFilter{Scope: scope, Path: path})
+		if err != nil {
+			return nil, err
 		}
-	}
-	if len(refusals) > 0 {
-		return nil, explain.CombineFiles(refusals, "Nothing was unlocked.")
-	}
-	matcher := selection.NewFilter(selectors)
-	var locks, kept []api.Lock
-	for _, key := range slices.Sorted(maps.Keys(held)) {
-		switch lock := held[key]; {
-		case !lockset.SelectsLock(u.repo, matcher, lock.Path):
-		case lockset.IsHeldElsewhere(u.server, &lock) && (!isForced || len(selectors) == 0):
-			kept = append(kept, lock)
-		default:
-			locks = append(locks, lock)
-		}
-	}
-	if len(kept) > 0 {
-		notice.NotifyInfo(u.reporter, fmt.Sprintf("Locks that were kept, because they belong to another working copy: %d", len(kept)),
-			"  "+explain.FormatName(kept[0].Path)+" is locked in "+explain.DescribeWorkingCopy(kept[0].WorkingCopy),
-			advice.NewRemedy("See them all", advice.Run("git causal status")))
-	}
-	return locks, nil
-}
-
-// ListOwnLocks returns the user's locks in the current branch's scope, from the
-// server or else from the ledger.
-func (u *unlocker) listOwnLocks(ctx context.Context, freshness *filestate.Freshness) (scope string, locks map[filekey.Key]api.Lock, err error) {
-	if _, err = u.reconciler.Connect(ctx); err == nil {
-		scope, err = u.reconciler.RefreshBranchView(ctx, u.reconciler.RefreshViewQuickly)
-	}
-	if err != nil && !connection.IsOffline(err) {
-		return "", nil, err
-	}
-	wasOffline := err != nil
-	ledger, err := u.store.ReadLedger()
-	if err == nil && scope == "" {
-		scope, err = filestate.GuessScope(ctx, u.repo, ledger)
-	}
-	if err != nil {
-		return "", nil, err
-	}
-	locks = map[filekey.Key]api.Lock{}
-	for _, lock := range slices.AppendSeq(lockledger.ListQueuedLocks(ledger), maps.Values(ledger.Held)) {
-		if lock.Scope == scope && lockset.IsUsersLock(u.server, &lock) {
-			locks[filekey.FromPath(lock.Path)] = lock
-		}
-	}
-	checkpoint, err := u.store.ReadCheckpoint(scope)
-	*freshness = filestate.NewFreshness(checkpoint.UpdatedAt, wasOffline)
-	return scope, locks, err
-}
-
-// findForeignLocks returns the ids of other users' locks on the files that
-// selectors name. Without isForced, such a lock is a refusal.
-func findForeignLocks(ctx context.Context, server *connection.Connection, reporter notice.Reporter, scope string, selectors []pathspec.Selector, held map[filekey.Key]api.Lock, wasOffline, isForced bool) ([]string, error) {
-	// A directory that was moved or deleted is no longer known to be one.
-	isOwn := map[filekey.Key]bool{}
-	for key := range held {
-		for ; key != "." && !isOwn[key]; key = filekey.Key(path.Dir(string(key))) {
-			isOwn[key] = true
-		}
-	}
-	var lockIDs []string
-	for _, selector := range selectors {
-		if _, isHeld := lockset.FindCoveringLock(held, selector.Path); isHeld || isOwn[filekey.FromPath(selector.Path)] || !selector.IsSingleFile() {
-			continue
-		}
-		name := explain.FormatName(selector.Path)
-		if wasOffline {
-			return nil, advice.Refuse(api.CodeUnavailable, "You are offline, and this clone knows of no lock of yours on "+name+".",
-				advice.NewRemedy("Once you are connected", advice.Run("git causal unlock", selector.Path)))
-		}
-		locks, _, err := server.ListLocks(ctx, client.LockFilter{Scope: scope, Path: selector.Path})
-		switch {
+		switch lockID, err := release.DecideUnheld(request, path, locks); {
 		case err != nil:
 			return nil, err
-		case len(locks) == 0:
-			notice.NotifyInfo(reporter, name+" is not locked.")
-		case isForced:
-			lockIDs = append(lockIDs, locks[0].ID)
+		case lockID == "":
+			notice.NotifyInfo(u.reporter, explain.FormatName(path)+" is not locked.")
 		default:
-			refusal := advice.Refuse(api.CodeHeld, name+" is locked by "+locks[0].Owner.Name+", not by you.",
-				advice.NewRemedy("An admin can release it", advice.Run("git causal unlock --force --reason TEXT", selector.Path)))
-			refusal.Path, refusal.Lock = selector.Path, &locks[0]
-			return nil, refusal
+			lockIDs = append(lockIDs, lockID)
 		}
 	}
 	return lockIDs, nil
+}
+
+// findEdits returns the unpushed edits of the files of locks. Without isForced, any of them is a refusal.
+func (u *unlocker) findEdits(ctx context.Context, locks []api.Lock, isForced bool) (filestate.LockedEdits, error) {
+	if err := u.manager.RecommitResetCarry(ctx); err != nil {
+		return nil, err
+	}
+	edits, err := u.checker.FindLockedEdits(ctx, locks)
+	if err != nil || len(edits) == 0 || isForced {
+		return edits, err
+	}
+	paths := sliceutil.MapSlice(locks, lockset.GetLockPath)
+	force := advice.NewRemedy("Or release the locks anyway", advice.Run("git causal unlock --force", sliceutil.MapSlice(paths, u.repo.GetRelativePath)...))
+	return nil, cmp.Or(guard.RefuseUnchosenPaths(ctx, u.repo, paths, force), filestate.RefuseLockedEdits(u.repo, locks, edits))
+}
+
+// releaseOwnLocks queues the releases of locks, sends them unless result.IsOffline, and records the outcome in result.
+func (u *unlocker) releaseOwnLocks(ctx context.Context, locks []api.Lock, edits filestate.LockedEdits, result *Result) error {
+	if err := u.reconciler.QueueReleases(ctx, locks, edits, result.IsOffline); err != nil {
+		return err
+	}
+	if !result.IsOffline {
+		released, err := u.reconciler.SendReleases(ctx, locks)
+		result.Released = append(result.Released, released...)
+		if result.IsOffline = connection.IsOffline(err); !result.IsOffline {
+			return err
+		}
+	}
+	result.Queued = append(result.Queued, locks...)
+	return nil
 }
