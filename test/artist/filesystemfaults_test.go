@@ -3,19 +3,19 @@ package artist_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// gitWithFailingLstat models Git for Windows without access to $HARBOR: "git status" prints the error of lstat, omits the
-// file and exits with 0. With $NEEDS_LONG_PATHS, the setting core.longpaths gives it access.
-const gitWithFailingLstat = `#!/bin/sh
-test "$1" = status || exec "$REAL_GIT" "$@"
-test -n "$NEEDS_LONG_PATHS" && test "$("$REAL_GIT" config core.longpaths)" = true && exec "$REAL_GIT" "$@"
-echo "$HARBOR: Filename too long" >&2
-exec "$REAL_GIT" "$@" -- ":(top,exclude)$HARBOR"
+// gitWithPathLimit models Git for Windows, which cannot access a long path without the setting core.longpaths.
+const gitWithPathLimit = `#!/bin/sh
+case " $* " in *" ls-files "* | *" update-index "* | *" checkout-index "* | *" commit "*)
+	test "$("$REAL_GIT" config core.longpaths)" = true || { echo "Filename too long" >&2; exit 128; }
+esac
+exec "$REAL_GIT" "$@"
 `
 
 func TestEveryGitProcessCanAccessLongPaths(t *testing.T) {
@@ -25,24 +25,31 @@ func TestEveryGitProcessCanAccessLongPaths(t *testing.T) {
 	alice.RunGit("config", "--unset", "core.longpaths")
 	alice.runCausal("lock", harbor)
 	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile(notes, "edited")
 
-	alice.withGitWrapper(gitWithFailingLstat).withEnvironment("HARBOR="+harbor, "NEEDS_LONG_PATHS=1").Run("git-causal", "submit", "-m", "Edit")
+	alice.withGitWrapper(gitWithPathLimit).Run("git-causal", "submit", "-m", "Edit")
 
 	s.expectPushed("main", harbor, "harbor v1")
 }
 
-func TestFileThatGitCannotExamineDoesNotCountAsUnchanged(t *testing.T) {
+func TestFileThatCannotBeExaminedDoesNotCountAsUnchanged(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
 	alice.edit(docks, "docks v1")
 	bob.runCausal("lock", harbor)
 	bob.WriteFile(harbor, "harbor by bob")
-	failing := bob.withGitWrapper(gitWithFailingLstat).withEnvironment("HARBOR=" + harbor)
-
-	for _, arguments := range [][]string{{"status"}, {"unlock", harbor}, {"submit", "-m", "Edit"}, {"merge"}} {
-		failing.RunExpectingFailure(`cannot tell whether "`+harbor+`" has changed (Filename too long)`, "git-causal", arguments...)
+	require.NoError(t, os.Chmod(bob.GetPath("Maps"), 0))
+	command := []string{"git-causal"}
+	if os.Geteuid() == 0 { // Permissions apply to root only without these capabilities.
+		command = []string{"setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all", "git-causal"}
 	}
 
+	for _, arguments := range [][]string{{"status"}, {"unlock", harbor}, {"submit", "-m", "Edit"}, {"merge"}} {
+		output := bob.RunExpectingFailure(`cannot tell whether "Maps/`, command[0], slices.Concat(command[1:], arguments)...)
+		require.Contains(t, output, "permission denied")
+	}
+
+	require.NoError(t, os.Chmod(bob.GetPath("Maps"), 0o777))
 	s.expectLocks(harbor + ":bob")
 	bob.expectFile(harbor, "harbor by bob")
 }

@@ -40,8 +40,10 @@ const (
 var largeHarbor = strings.Repeat("harbor v1", 10_000)
 
 // runWithFault runs git-causal with faultyGit and the variable fault. The command must not report success.
+// The LFS filter gets another spelling meanwhile, so that Git also writes the LFS files.
 func (a artist) runWithFault(fault string, arguments ...string) {
 	a.t.Helper()
+	a = a.withEnvironment("GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=filter.lfs.process", "GIT_CONFIG_VALUE_0=env git-lfs filter-process")
 	output, err := a.withGitWrapper(faultyGit).withEnvironment(fault, "HARBOR="+a.GetPath(harbor), "SAVED="+savedContent).
 		TryRun("git-causal", arguments...)
 	if err == nil {
@@ -156,6 +158,12 @@ func TestFaultInAWriteLosesAndPublishesNothing(t *testing.T) {
 				oldState := readState()
 				bob.runWithFault(fault.variable, arguments...)
 				require.Equal(t, oldState, readState(), fault.name)
+			}
+			if name != "submit" {
+				oldState := readState()
+				output, err := bob.TryRun("sh", append([]string{"-c", `trap '' XFSZ; ulimit -f 32; exec git-causal "$@"`, "sh"}, arguments...)...)
+				require.True(t, err != nil || strings.Contains(output, "The working copy was not updated"), output)
+				require.Equal(t, oldState, readState(), "full disk, with the standard LFS filter")
 			}
 
 			oldTip := alice.fetchMain()

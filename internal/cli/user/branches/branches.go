@@ -234,7 +234,6 @@ func (t *Tracker) MoveBranchOnto(ctx context.Context, target, base oid.ID) error
 func (t *Tracker) updateWorkingCopy(ctx context.Context, target oid.ID, discarded snapshot.Inventory) error {
 	_ = checkout.KeepRespelledDirectories(ctx, t.repo, t.repo.Head, target) // After an error, "git causal download" can add them.
 	// A checkout downloads file contents.
-	t.downloadWithProgress(ctx, t.repo.Head, target)
 	return t.server.RunWithFailover(ctx, func() error { return checkout.MoveBranchDiscarding(ctx, t.repo, target, discarded) })
 }
 

@@ -17,7 +17,6 @@ import (
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -115,7 +114,7 @@ func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operat
 	if err != nil {
 		return nil, err
 	}
-	staged, err := snapshot.DiffIndexWithHead(ctx, repo) // Unlike changes, it has the entries of "git add --intent-to-add".
+	index, err := repo.Index.Read()
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +131,7 @@ func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operat
 			return nil, err
 		}
 		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
-		if _, isStaged := staged[change.Path]; isStaged || isMoved(change.Path) || (operation != "merge" && operation != squashOperation && !isUntracked) {
+		if change.IsStaged || index.Find(change.Path).IntentToAdd || isMoved(change.Path) || (operation != "merge" && operation != squashOperation && !isUntracked) {
 			isUnstaged[change.Path] = isUnstaged[change.Path] || change.IsUnstaged
 		} else if isUntracked {
 			untrackedPaths = append(untrackedPaths, change.Path)
@@ -199,7 +198,7 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, isUnsta
 	if err != nil {
 		return nil, err
 	}
-	staged, err := snapshot.ReadStagedFiles(ctx, repo, paths)
+	staged, err := snapshot.ReadStagedFiles(repo, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -343,7 +342,7 @@ func abortAndRestoreEdits(
 ) (displaced []uncommittedEdit, err error) {
 	// Git refuses to abort while a file that it must reset differs from the index.
 	unstagedPaths := slices.DeleteFunc(slices.Sorted(maps.Keys(isUnstaged)), func(path string) bool { return !isUnstaged[path] })
-	if err := StageFiles(ctx, repo, unstagedPaths); err != nil {
+	if err := StagePaths(ctx, repo, unstagedPaths); err != nil {
 		return nil, err
 	}
 	branch := repo.GetOperationBranch()
@@ -354,7 +353,7 @@ func abortAndRestoreEdits(
 	defer os.RemoveAll(savedDirectory)
 	savedPaths, err := saveWorkingFiles(repo, savedDirectory, listEditPaths(edits))
 	if err == nil {
-		err = refreshIndex(ctx, repo.Git) // A new link changes the ctime.
+		err = repo.Git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh") // A new link changes the ctime.
 	}
 	if err != nil {
 		return nil, err
@@ -421,7 +420,7 @@ func saveWorkingFiles(repo *gitrepo.Repository, directory string, paths []string
 		source, destination := repo.GetAbsolutePath(path), filepath.Join(directory, strconv.Itoa(index))
 		// On some systems, a hard link follows a symbolic one.
 		if _, linkError := os.Readlink(source); linkError == nil || os.Link(source, destination) != nil {
-			if err := snapshot.CopyFile(source, destination); err != nil {
+			if err := copyFile(source, destination); err != nil {
 				return nil, err
 			}
 		}
@@ -433,23 +432,11 @@ func saveWorkingFiles(repo *gitrepo.Repository, directory string, paths []string
 // restoreSavedFiles puts working on disk and staged in the index. It uses the files of saveWorkingFiles,
 // because a checkout under other attributes or settings can write an LFS pointer, or other line ends.
 func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, staged []gitrepo.File, savedPaths map[string]string, states snapshot.FileStates) error {
-	err := applyWrite(ctx, repo, treeWrite{snapshot: states, checkOut: func(git gitcli.Runner) ([]gitrepo.File, error) {
-		var unsaved []gitrepo.File
-		for _, file := range working {
-			if source, isSaved := savedPaths[file.Path]; isSaved {
-				if err := copyIntoTree(source, git.Directory, file.Path); err != nil {
-					return nil, err
-				}
-			} else if !file.IsAbsent() {
-				unsaved = append(unsaved, file)
-			}
-		}
-		if err := checkOutFiles(ctx, git, unsaved); err != nil {
-			return nil, err
-		}
-		return working, snapshot.SetIndexEntries(ctx, git, staged)
-	}})
-	if err != nil {
+	write := treeWrite{states: states, files: working, sourcePaths: savedPaths}
+	for _, file := range staged {
+		write.entries = append(write.entries, snapshot.NewEntry(file))
+	}
+	if err := applyWrite(ctx, repo, write); err != nil {
 		return err
 	}
 	return MakeWritable(repo, snapshot.ListFilePaths(working))

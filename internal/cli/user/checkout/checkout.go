@@ -1,5 +1,9 @@
 // Package checkout updates the files, the index and HEAD together. An update refuses to overwrite uncommitted
 // changes. An interrupted one leaves the branch at its old commit or at its new one, and can be repeated.
+//
+// Git overwrites files long after it has checked them, leaves them missing or truncated if it stops, and can exit with 0 after a
+// failed write. So it never writes the working tree of a finished clone. The new files are made in a temporary tree, and renamed
+// into the working tree under Git's locks of the branch and the index. The cost depends only on the files that change.
 package checkout
 
 import (
@@ -10,32 +14,51 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gittransfer"
-	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
 // treeWrite is a change of the working tree and the index.
 type treeWrite struct {
+	// index is the one that the write was planned on, or nil for the current one. The write fails if another program has staged something since.
+	index *gitindex.Index
+	// entries are the edits of the index.
+	entries []gitindex.Entry
+	// files are written to the working tree, or removed from it if they are absent.
+	files []trees.File
+	// states is from before the caller's check for local changes. A file that was saved since then blocks the write.
+	states snapshot.FileStates
 	// tree has the new versions. It is zero if the index has them already.
 	tree oid.ID
-	// snapshot is from before the caller's check for local changes. A file that was saved since then blocks the write.
-	snapshot snapshot.FileStates
-	// checkOut runs git on the temporary tree and index, and returns the entries that the working tree must get.
-	checkOut func(git gitcli.Runner) ([]gitrepo.File, error)
+
+	// sourcePaths has, for some of files, an existing file to copy in place of a checkout.
+	sourcePaths map[string]string
+	// needsContent makes the write fail where the user's settings would write a placeholder.
+	needsContent bool
+	// isWhole marks the update of the whole tree, which ends the records of earlier conflicts.
+	isWhole bool
 	// newHead, unless it is zero, becomes the commit of the current branch.
 	newHead oid.ID
 	// finish, if set, runs before the write counts as finished.
 	finish func() error
 }
 
+// addFile writes or removes file, and stages it.
+func (w *treeWrite) addFile(file trees.File) {
+	w.files, w.entries = append(w.files, file), append(w.entries, snapshot.NewEntry(file))
+}
+
 // applyWrite changes all of the files, the index and the branch, or none of them. It returns a *BlockedError if a file is in the way.
-func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) error {
+func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) (err error) {
+	if write.index == nil {
+		if write.index, err = repo.Index.Read(); err != nil {
+			return err
+		}
+	}
 	writeLock := snapshot.NewWriteLock(repo)
 	if _, err := writeLock.TryLockContext(ctx, snapshot.LockRetryInterval); err != nil {
 		return err
@@ -43,75 +66,26 @@ func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) 
 	defer writeLock.Close()
 	directory := filepath.Join(repo.GitDirectory, snapshot.WriteDirectoryName)
 	installer := fileInstaller{
-		repo: repo, snapshot: write.snapshot,
+		repo: repo, states: write.states,
 		source: worktree.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory,
 	}
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(installer.source.Root, 0o777)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	index, err := snapshot.CopyIndex(repo, directory)
+	files, err := prepareFiles(ctx, repo, write, installer.source)
 	if err != nil {
 		return err
 	}
-	// Git compares a racily clean entry with its file when it writes an index, and the temporary tree has no such file.
-	// The setting keeps a file outside the cone from counting as checked out.
-	if err := refreshIndex(ctx, index.ConfigureGit(repo.Git).WithSetting("sparse.expectFilesOutsideOfPatterns", "true")); err != nil {
+	if err := installWrite(ctx, repo, write, &installer, files); err != nil {
 		return err
 	}
-	git := index.ConfigureGit(gittransfer.WithProgress(repo)).WithEnvironment("GIT_DIR="+repo.GitDirectory, "GIT_WORK_TREE="+installer.source.Root)
-	git.Directory = installer.source.Root
-	files, err := write.checkOut(git.WithSetting("submodule.recurse", "false"))
-	if err != nil {
-		return err
-	}
-	if err := verifyCheckedOut(ctx, repo, installer.source, files); err != nil {
-		return err
-	}
-	if err := installWrite(ctx, repo, write, index, &installer, files); err != nil {
-		return err
-	}
-	if len(installer.installed) == 0 {
-		return nil
-	}
-	// Adding or removing a link changes the ctime, and commands such as "git reset --merge" then take the file for
-	// edited. If another program holds the index, the next "git status" refreshes it.
-	_ = os.RemoveAll(directory)
-	_ = refreshIndex(ctx, repo.Git)
+	snapshot.RunIndexHook(ctx, repo, true)
 	return nil
 }
 
-func refreshIndex(ctx context.Context, git gitcli.Runner) error {
-	return git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh")
-}
-
-// verifyCheckedOut checks that source has each of files that is in the cone, and all bytes of each LFS object.
-func verifyCheckedOut(ctx context.Context, repo *gitrepo.Repository, source worktree.Worktree, files []gitrepo.File) error {
-	cone, err := pathspec.ReadCone(ctx, repo)
-	hasCone := err == nil
-	if !hasCone && !errors.Is(err, pathspec.ErrSparsePatterns) {
-		return err
-	}
-	var written []gitrepo.File
-	sizes := map[string]int64{}
-	for _, file := range files {
-		if info, err := source.Lstat(file.Path); err == nil {
-			written, sizes[file.Path] = append(written, file), info.Size()
-		} else if file.Mode.IsBlob() && hasCone && cone.HasFile(file.Path) {
-			return fmt.Errorf("git did not write %q: %w", file.Path, err)
-		}
-	}
-	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, repo, written)
-	for _, file := range pointerFiles {
-		if size := sizes[file.Path]; !file.AcceptsSize(size) && !snapshot.IsPlaceholderIn(source, file.File) {
-			return fmt.Errorf("git wrote %d bytes of %q; expected %d", size, file.Path, file.Pointer.Size)
-		}
-	}
-	return err
-}
-
 // installWrite holds Git's locks of the branch and the index, so that no other program commits a part of the write.
-func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite, index *snapshot.IndexCopy, installer *fileInstaller, files []gitrepo.File) error {
+func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite, installer *fileInstaller, files []preparedFile) error {
 	finish := write.finish
 	if !write.newHead.IsZero() {
 		transaction, err := prepareHeadUpdate(ctx, repo, write.newHead)
@@ -121,10 +95,17 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		defer transaction.close()
 		finish = func() error { return transaction.commit(context.WithoutCancel(ctx)) }
 	}
-	if err := index.LockOriginal(ctx); err != nil {
+	update, err := snapshot.BeginIndexUpdate(ctx, repo)
+	if err != nil {
 		return err
 	}
-	defer index.UnlockOriginal()
+	defer update.Release()
+	if err := requireSameEntries(repo, write, update.Index); err != nil {
+		return err
+	}
+	if write.isWhole {
+		update.Index = update.Index.ForgetResolutions()
+	}
 	unfinished, err := snapshot.ReadUnfinishedWrites(repo)
 	if err != nil {
 		return err
@@ -133,7 +114,7 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		return err
 	}
 	if err = installer.installFiles(files); err == nil {
-		err = index.ReplaceOriginal()
+		err = update.Commit(write.entries, write.tree)
 	}
 	if err != nil {
 		if rollbackError := installer.rollBack(); rollbackError != nil {
@@ -149,13 +130,27 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 	return snapshot.StoreUnfinishedWrites(repo, slices.DeleteFunc(unfinished, func(tree oid.ID) bool { return tree == write.tree }))
 }
 
+// requireSameEntries fails if current has other staged changes than write.index.
+func requireSameEntries(repo *gitrepo.Repository, write treeWrite, current *gitindex.Index) error {
+	if current == write.index {
+		return nil
+	}
+	planned, plannedError := snapshot.DiffIndex(repo, write.index)
+	staged, err := snapshot.DiffIndex(repo, current)
+	isSame := func(left, right gitindex.Difference) bool { return gitindex.HaveSameVersion(left.Staged, right.Staged) }
+	if err = errors.Join(plannedError, err); err != nil || slices.EqualFunc(planned, staged, isSame) {
+		return err
+	}
+	return errors.New("another program changed the index, so no file was changed; repeat the command")
+}
+
 // runCheckoutHook runs post-checkout as Git does after it has moved HEAD from oldHead.
 func runCheckoutHook(ctx context.Context, repo *gitrepo.Repository, oldHead oid.ID) error {
-	return repo.Git.Run(ctx, "hook", "run", "--ignore-missing", "post-checkout", "--", oldHead.String(), repo.Head.String(), "1")
+	return snapshot.RunHook(ctx, repo, "post-checkout", oldHead.String(), repo.Head.String(), "1")
 }
 
 // HasUnfinishedWrite reports whether a killed command may have left files of its write.
 func HasUnfinishedWrite(repo *gitrepo.Repository) bool {
-	trees, _ := snapshot.ReadUnfinishedWrites(repo) // ListUnconfirmedChanges reports an unreadable record.
-	return len(trees) > 0
+	unfinished, _ := snapshot.ReadUnfinishedWrites(repo) // ListUnconfirmedChanges reports an unreadable record.
+	return len(unfinished) > 0
 }

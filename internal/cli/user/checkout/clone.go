@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
@@ -155,7 +156,7 @@ func MarkCheckoutUnfinished(repo *gitrepo.Repository) error {
 // IsCheckoutUnfinished reports a clone whose first checkout has not ended. Git writes the index
 // last, and takes every file that it lacks for deleted, also after a "git add" has created it.
 func IsCheckoutUnfinished(ctx context.Context, repo *gitrepo.Repository) bool {
-	if _, err := os.Stat(snapshot.GetIndexPath(repo)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(repo.GitDirectory, "index")); errors.Is(err, fs.ErrNotExist) {
 		return !repo.Head.IsZero()
 	}
 	if _, err := os.Stat(getCloneMarkerPath(repo)); !worktree.MayExist(err) {
@@ -204,11 +205,23 @@ func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 		return &BlockedError{Paths: blockedPaths}
 	}
 	// Git would delete the files that the user has staged meanwhile.
-	if err := gitrepo.IgnoreAbsence(os.Remove(snapshot.GetIndexPath(repo))); err != nil {
+	if err := gitrepo.IgnoreAbsence(os.Remove(filepath.Join(repo.GitDirectory, "index"))); err != nil {
 		return err
 	}
-	err = runReadTree(ctx, repo, gittransfer.WithProgress(repo), "--reset", repo.Head.String())
-	if err := errors.Join(err, snapshot.SetIndexEntries(context.WithoutCancel(ctx), repo.Git, staged)); err != nil {
+	// Unlike "git checkout", this fails if it cannot write a file.
+	arguments := []string{"read-tree", "-u", "--no-recurse-submodules", "--reset"}
+	if repo.Progress != nil {
+		arguments = append(arguments, "-v")
+	}
+	err = gittransfer.WithProgress(repo).Run(ctx, append(arguments, repo.Head.String())...)
+	var entries []gitindex.Entry
+	for _, file := range staged {
+		entries = append(entries, snapshot.NewEntry(file))
+	}
+	if len(entries) > 0 {
+		err = errors.Join(err, snapshot.UpdateIndex(context.WithoutCancel(ctx), repo, entries, oid.Zero))
+	}
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(gitrepo.IgnoreAbsence(os.Remove(getCloneMarkerPath(repo))), runCheckoutHook(ctx, repo, oid.Zero)); err != nil {

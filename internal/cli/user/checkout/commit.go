@@ -2,12 +2,20 @@ package checkout
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 )
 
 // UnmergedError reports conflicts that are not marked as resolved, such as those
@@ -16,11 +24,6 @@ type UnmergedError struct {
 	Paths []string
 	// UnmergeablePaths are those of Paths that no text editor can resolve.
 	UnmergeablePaths []string
-}
-
-// refuseUnmerged returns an *UnmergedError if one of changes is unmerged.
-func refuseUnmerged(ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change) error {
-	return RefuseUnmergedPaths(ctx, repo, snapshot.ListChangedPaths(changes, snapshot.Change.IsUnmerged))
 }
 
 // RefuseUnmergedPaths returns an *UnmergedError for paths, or nil if there are none.
@@ -43,61 +46,104 @@ func (e *UnmergedError) Error() string {
 
 // CommitChanges commits those of changes that isSelected accepts, if there are any, or returns an *UnmergedError.
 func CommitChanges(ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, message string, isSelected func(path string) bool) error {
-	if err := refuseUnmerged(ctx, repo, changes); err != nil {
-		return err
-	}
-	flagged := snapshot.ListChangedPaths(changes, func(change snapshot.Change) bool { return change.IsFlagged && isSelected(change.Path) })
-	if err := snapshot.ClearIndexFlags(ctx, repo.Git, flagged); err != nil {
+	if err := RefuseUnmergedPaths(ctx, repo, snapshot.ListChangedPaths(changes, snapshot.Change.IsUnmerged)); err != nil {
 		return err
 	}
 	// Git lists a nested repository as a directory, and it is never added.
 	paths := snapshot.ListChangedPaths(changes, func(change snapshot.Change) bool {
 		return change.IsUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
 	})
-	if err := StageFiles(ctx, repo, paths); err != nil {
+	if err := StagePaths(ctx, repo, paths); err != nil {
 		return err
 	}
 	// Staging a file can also undo its change.
-	output, err := repo.Git.Read(ctx, append([]string{"diff", "--cached", "--ignore-submodules=none"}, gitrepo.RawDiffOptions...)...)
+	index, err := repo.Index.Read()
 	if err != nil {
 		return err
 	}
-	staged, err := gitrepo.ParseRawDiff(output)
-	var unselected []gitrepo.File
+	staged, err := snapshot.DiffIndex(repo, index)
+	staged = slices.DeleteFunc(staged, func(difference gitindex.Difference) bool { return difference.Staged.IntentToAdd })
+	var unselected []gitindex.Entry
 	for _, difference := range staged {
-		if !isSelected(difference.Old.Path) {
-			unselected = append(unselected, difference.Old)
+		if difference.Committed.SkipWorktree = false; !isSelected(difference.Staged.Path) {
+			unselected = append(unselected, difference.Committed)
 		}
 	}
 	if err != nil || len(unselected) == len(staged) {
 		return err
 	}
-	commit := func(git gitcli.Runner) error {
-		if err := snapshot.SetIndexEntries(ctx, git, unselected); err != nil {
+	git := repo.Git
+	if len(unselected) > 0 {
+		// "git commit PATHS" would take the working files, even one that the user has removed from the index.
+		directory, err := os.MkdirTemp("", "git-causal-")
+		if err != nil {
 			return err
 		}
-		return git.Run(ctx, "commit", "--quiet", "--message="+message)
+		defer os.RemoveAll(directory)
+		if index, err = index.Replace(unselected, repo.Objects.ReadTree); err != nil {
+			return err
+		}
+		if err := index.WriteCopy(filepath.Join(directory, "index")); err != nil {
+			return err
+		}
+		git = git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index"), worktree.SkipVariable+"=1")
 	}
-	if len(unselected) == 0 {
-		err = commit(repo.Git)
-	} else {
-		// "git commit PATHS" would take the working files, even one that the user has removed from the index.
-		err = snapshot.WithTemporaryIndex(repo, commit)
-	}
-	if err != nil {
+	if err := git.Run(ctx, "commit", "--quiet", "--message="+message); err != nil {
 		return err
 	}
 	repo.Head, err = repo.ResolveCommit(ctx, "HEAD")
 	return err
 }
 
-// StageFiles gives the index the working tree's version of each of paths.
-func StageFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	if err := checkOutOmittedAttributes(ctx, repo, paths); err != nil {
+// StagePaths gives the index the working tree's version of each of paths.
+func StagePaths(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
+	files, err := snapshot.ExamineFiles(ctx, repo, paths, true)
+	if err != nil {
 		return err
 	}
-	return repo.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
+	return StageFiles(ctx, repo, files, oid.Zero)
+}
+
+// StageFiles gives the index files, which snapshot.ExamineFiles has stored, and clears their flags. A file that was
+// saved since then shows as modified. tree is the stored tree that the new index is most similar to, or zero for that of HEAD.
+func StageFiles(ctx context.Context, repo *gitrepo.Repository, files []snapshot.WorkingFile, tree oid.ID) error {
+	index, err := snapshot.ReadIndex(repo)
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	var edits []gitindex.Entry
+	var presentPaths, submodulePaths []string
+	for _, file := range files {
+		if name := object.FindGitDirectory(file.Path); name != "" && !file.IsAbsent() {
+			return fmt.Errorf("cannot stage %q, because some file systems take %q for .git", file.Path, name)
+		}
+		if index.Find(file.Path).Mode == object.ModeGitlink && file.Info != nil && file.Info.IsDir() {
+			submodulePaths = append(submodulePaths, file.Path)
+		} else {
+			edits = append(edits, snapshot.NewEntry(file.File))
+		}
+		if !file.IsAbsent() {
+			presentPaths = append(presentPaths, file.Path)
+		}
+	}
+	// Git 2.39 reads no attributes file that the sparse checkout omits, and would take an LFS file below it for modified.
+	write := treeWrite{index: index}
+	for _, path := range lfsfiles.ListAttributesPaths(presentPaths) {
+		entry, err := index.LookUp(path, repo.Objects.ReadTree)
+		if err != nil {
+			return err
+		}
+		if entry.SkipWorktree && snapshot.IsSparse(repo) && !repo.IsOnDisk(path) {
+			write.addFile(snapshot.GetFile(entry))
+		}
+	}
+	if len(write.files) > 0 {
+		if err := applyWrite(ctx, repo, write); err != nil {
+			return err
+		}
+	}
+	if err := snapshot.UpdateIndex(ctx, repo, edits, tree); err != nil || len(submodulePaths) == 0 {
+		return err
+	}
+	return repo.Git.WithInput(gitcli.JoinFields(submodulePaths)).Run(ctx, "update-index", "-z", "--stdin")
 }

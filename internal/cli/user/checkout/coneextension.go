@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,24 +11,13 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
-
-// "git sparse-checkout add" deletes every tracked directory outside the cone that has only ignored files.
-// So it runs here in a temporary tree.
-
-func runSparseAdd(ctx context.Context, git gitcli.Runner, directories []string) error {
-	var input strings.Builder
-	for _, directory := range directories {
-		input.WriteString(gitrepo.QuoteLine(directory))
-	}
-	return git.WithInput(input.String()).Run(ctx, "sparse-checkout", "add", "--skip-checks", "--stdin")
-}
 
 // CheckOutDirectories adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
 func CheckOutDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
@@ -41,37 +29,56 @@ func CheckOutDirectories(ctx context.Context, repo *gitrepo.Repository, director
 	if err != nil {
 		return err
 	}
-	err = applyWrite(ctx, repo, treeWrite{checkOut: func(git gitcli.Runner) ([]gitrepo.File, error) {
-		oldFiles, err := listCheckedOutFiles(ctx, git)
-		if err := cmp.Or(err, runSparseAdd(ctx, git, directories)); err != nil {
-			return nil, err
-		}
-		files, err := listCheckedOutFiles(ctx, git)
-		oldByPath := snapshot.IndexByPath(oldFiles)
-		return slices.DeleteFunc(files, func(file gitrepo.File) bool { return oldByPath[file.Path] == file }), err
-	}})
+	var input strings.Builder
+	for _, directory := range directories {
+		input.WriteString(gitrepo.QuoteLine(directory))
+	}
+	if _, err = runSparseCheckout(ctx, repo, repo.Git.WithInput(input.String()), nil, "add", "--skip-checks", "--stdin"); err == nil {
+		err = fillCone(ctx, repo)
+	}
 	if err != nil {
 		return errors.Join(err, atomicfile.WriteFile(patternsPath, oldPatterns, 0o666))
 	}
 	return nil
 }
 
-// listCheckedOutFiles returns the entries of the index that have neither a conflict nor the bit skip-worktree.
-func listCheckedOutFiles(ctx context.Context, git gitcli.Runner) ([]gitrepo.File, error) {
-	output, err := git.Read(ctx, "ls-files", "-t", "--stage", "--sparse", "-z")
-	var files []gitrepo.File
-	for _, record := range gitcli.SplitFields(output) {
-		// A record is "TAG MODE ID STAGE<tab>PATH".
-		fields, path, _ := strings.Cut(record, "\t")
-		file, blob := gitrepo.File{Path: path}, ""
-		if _, scanError := fmt.Sscanf(fields, "H %o %s 0", &file.Mode, &blob); scanError != nil {
-			continue
-		}
-		var parseError error
-		file.ID, parseError = oid.Parse(blob)
-		files, err = append(files, file), cmp.Or(err, parseError)
+// fillCone writes the files in the cone that the index still omits. It returns a *BlockedError if one is on disk with other content.
+func fillCone(ctx context.Context, repo *gitrepo.Repository) error {
+	cone, coneError := pathspec.ReadCone(ctx, repo)
+	index, err := repo.Index.Read()
+	if err := cmp.Or(coneError, err); err != nil {
+		return err
 	}
-	return files, err
+	write := treeWrite{index: index}
+	var visitEntries func(entries []gitindex.Entry) error
+	visitEntries = func(entries []gitindex.Entry) error {
+		for _, entry := range entries {
+			directory, isDirectory := strings.CutSuffix(entry.Path, "/")
+			if !isDirectory && entry.SkipWorktree && cone.HasFile(entry.Path) {
+				write.addFile(snapshot.GetFile(entry))
+			} else if isDirectory && cone.HasDirectory(directory) {
+				children, err := gitindex.ReadChildren(repo.Objects.ReadTree, entry.Path, entry.ID)
+				if err := cmp.Or(err, visitEntries(children)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	if err := visitEntries(index.Entries); err != nil {
+		return err
+	}
+	inventory, err := snapshot.ReadInventory(ctx, repo, slices.DeleteFunc(snapshot.ListFilePaths(write.files), func(path string) bool { return !repo.IsOnDisk(path) }), false)
+	if err != nil {
+		return err
+	}
+	for _, local := range inventory.Files {
+		if local.Working.ID != local.Staged.ID {
+			delete(inventory.Snapshot, local.Working.Path)
+		}
+	}
+	write.states = inventory.Snapshot
+	return applyWrite(ctx, repo, write)
 }
 
 // KeepNewDirectories adds to a sparse checkout the directories of addedPaths that are on disk and that base lacks.

@@ -38,8 +38,8 @@ func prepareHeadUpdate(ctx context.Context, repo *gitrepo.Repository, target oid
 	}
 	update := &headUpdate{repo, target, command, requests, bufio.NewReader(responses)}
 	isPrepared := update.sendRequest(fmt.Sprintf("start\nupdate HEAD %s %s\nprepare\n", target, repo.Head), "prepare: ok\n")
-	branch, err := repo.Git.Read(ctx, "branch", "--show-current")
-	if err == nil && isPrepared && branch == repo.Branch {
+	head, err := repo.Refs.ReadHead(ctx)
+	if err == nil && isPrepared && head.Branch == repo.Branch {
 		return update, nil
 	}
 	update.close()

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"time"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -33,78 +36,97 @@ func isSameVersion(old, current fs.FileInfo) bool {
 // fileInstaller moves files from a temporary tree into the working tree, and can undo that.
 type fileInstaller struct {
 	repo            *gitrepo.Repository
-	snapshot        snapshot.FileStates
+	states          snapshot.FileStates
 	source          worktree.Worktree
 	backupDirectory string
-	// removedPaths were moved to backupDirectory, each with its index as the name.
-	removedPaths []string
-	installed    snapshot.FileStates
+	backups         []backup
+	installed       snapshot.FileStates
 }
 
-// installFiles removes each of files that source lacks: it is deleted, or outside the sparse checkout.
-func (i *fileInstaller) installFiles(files []gitrepo.File) error {
+// backup is a file that was moved out of the working tree.
+type backup struct {
+	path, location string
+	expected       fs.FileInfo
+}
+
+// verify returns a *BlockedError if the file was saved just before its move, or since then through an open handle.
+func (b backup) verify() error {
+	if info, err := os.Lstat(b.location); err != nil || !isSameVersion(b.expected, info) {
+		return cmp.Or[error](err, &BlockedError{Paths: []string{b.path}})
+	}
+	return nil
+}
+
+func (i *fileInstaller) installFiles(files []preparedFile) error {
 	i.installed = snapshot.FileStates{}
-	var written []gitrepo.File
 	// Removals come first, so that a file can replace a directory or another spelling.
 	for _, file := range files {
-		if _, err := i.source.Lstat(file.Path); err == nil && !file.IsAbsent() {
-			written = append(written, file)
+		if !file.IsAbsent() {
 			continue
-		} else if err != nil && worktree.MayExist(err) {
-			return err
 		}
-		if err := i.moveToBackup(file.Path); err != nil {
+		if err := i.moveToBackup(file.Path, i.states[file.Path]); err != nil {
 			return err
 		}
 		i.removeEmptyDirectories(file.Path)
 	}
-	for _, file := range written {
+	for _, file := range files {
+		if file.IsAbsent() {
+			continue
+		}
 		if err := i.installFile(file); err != nil {
+			return err
+		}
+	}
+	for _, moved := range i.backups {
+		if err := moved.verify(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (i *fileInstaller) getBackupPath(index int) string {
-	return filepath.Join(i.backupDirectory, strconv.Itoa(index))
-}
-
-// moveToBackup returns a *BlockedError if the file at path differs from the snapshot. It leaves a directory.
-func (i *fileInstaller) moveToBackup(path string) error {
+// moveToBackup returns a *BlockedError if the file at path differs from expected. It leaves a directory.
+func (i *fileInstaller) moveToBackup(path string, expected fs.FileInfo) error {
 	info, err := i.repo.GetWorktree().Lstat(path)
 	if err != nil || info.IsDir() {
 		return gitrepo.IgnoreAbsence(err)
 	}
-	if isSameVersion(i.snapshot[path], info) {
-		if info, err = moveFile(i.repo.GetAbsolutePath(path), i.getBackupPath(len(i.removedPaths))); err != nil {
-			return fmt.Errorf("cannot replace %q, which another program may have open: %w", path, err)
-		}
-		i.removedPaths = append(i.removedPaths, path)
-	}
-	// A save can also fall between the first comparison and the move.
-	if !isSameVersion(i.snapshot[path], info) {
+	if !isSameVersion(expected, info) {
 		return &BlockedError{Paths: []string{path}}
 	}
-	return nil
+	moved := backup{path, filepath.Join(i.backupDirectory, strconv.Itoa(len(i.backups))), expected}
+	if _, err = moveFile(i.repo.GetAbsolutePath(path), moved.location); err != nil {
+		return fmt.Errorf("cannot replace %q, which another program may have open: %w", path, err)
+	}
+	i.backups = append(i.backups, moved)
+	return moved.verify()
 }
 
-func (i *fileInstaller) installFile(file gitrepo.File) error {
-	worktree, destination := i.repo.GetWorktree(), i.repo.GetAbsolutePath(file.Path)
-	if err := i.moveToBackup(file.Path); err != nil {
+func (i *fileInstaller) installFile(file preparedFile) error {
+	tree, destination := i.repo.GetWorktree(), i.repo.GetAbsolutePath(file.Path)
+	if err := i.moveToBackup(file.Path, i.states[file.Path]); err != nil {
 		return err
 	}
-	if info, err := worktree.Lstat(file.Path); err == nil && info.IsDir() {
+	if info, err := tree.Lstat(file.Path); err == nil && info.IsDir() {
 		if file.Mode == object.ModeGitlink {
 			return nil
 		}
 		removeEmptyTree(destination)
 	}
-	info, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path)
-	if err == nil {
-		i.installed[file.Path] = info
+	written, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path)
+	if err != nil {
+		return err
 	}
-	return err
+	i.installed[file.Path] = written
+	// The move has changed the ctime. The file may already have been saved.
+	if info, err := os.Lstat(destination); err == nil && isSameVersion(written, info) {
+		observation := worktree.Observation{ID: file.ID}
+		if file.isLFS {
+			observation.Pointer = file.pointerFile
+		}
+		i.repo.Observations.Record(file.Path, info, observation)
+	}
+	return nil
 }
 
 // moveIntoWorkingTree returns a *BlockedError if path exists, or if one of its parents is no directory.
@@ -118,8 +140,12 @@ func (i *fileInstaller) moveIntoWorkingTree(source, path string) (fs.FileInfo, e
 	}
 	info, err := os.Lstat(source)
 	// Unlike a rename, a link never replaces a file. Some file systems have none.
-	if err != nil || (info.Mode().IsRegular() && os.Link(source, destination) == nil) {
-		return info, err
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().IsRegular() && os.Link(source, destination) == nil {
+		_ = os.Remove(source) // If the removal of the temporary tree does it, Git only reads the file once more.
+		return info, nil
 	}
 	if _, err := os.Lstat(destination); err == nil {
 		return nil, &BlockedError{Paths: []string{path}}
@@ -127,17 +153,23 @@ func (i *fileInstaller) moveIntoWorkingTree(source, path string) (fs.FileInfo, e
 	return moveFile(source, destination)
 }
 
-// rollBack keeps a file that was saved after its installation.
+// rollBack keeps each file that was saved since installFiles began.
 func (i *fileInstaller) rollBack() (err error) {
-	for path := range i.installed {
-		if info, statError := i.repo.GetWorktree().Lstat(path); statError == nil && isSameVersion(i.installed[path], info) {
-			err = errors.Join(err, os.Remove(i.repo.GetAbsolutePath(path)))
-			i.removeEmptyDirectories(path)
+	replacedCount := len(i.backups)
+	for path, written := range i.installed {
+		if moveError := i.moveToBackup(path, written); !errors.As(moveError, new(*BlockedError)) {
+			err = errors.Join(err, moveError)
 		}
+		i.removeEmptyDirectories(path)
 	}
-	for index, path := range i.removedPaths {
-		_, moveError := i.moveIntoWorkingTree(i.getBackupPath(index), path)
-		err = errors.Join(err, moveError)
+	// The newest version of a path returns first, and then blocks the older ones.
+	for position, moved := range slices.Backward(i.backups) {
+		if position >= replacedCount && moved.verify() == nil {
+			continue
+		}
+		if _, moveError := i.moveIntoWorkingTree(moved.location, moved.path); moveError != nil && !i.repo.IsOnDisk(moved.path) {
+			err = errors.Join(err, moveError)
+		}
 	}
 	return err
 }
@@ -176,7 +208,7 @@ func moveFile(source, destination string) (fs.FileInfo, error) {
 	_ = os.Remove(temporaryPath) // Only a killed command leaves it.
 	defer os.Remove(temporaryPath)
 	original, err := os.Lstat(source)
-	if err := cmp.Or(err, snapshot.CopyFile(source, temporaryPath)); err != nil {
+	if err := cmp.Or(err, copyFile(source, temporaryPath)); err != nil {
 		return nil, err
 	}
 	info, err := os.Lstat(source)
@@ -199,11 +231,27 @@ func renameWithoutReplacing(source, destination string) error {
 	})
 }
 
-// copyIntoTree copies source to path in the temporary tree at root.
-func copyIntoTree(source, root, path string) error {
-	destination := filepath.Join(root, filepath.FromSlash(path))
-	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+// copyFile copies a regular file with its mode and modification time, a symbolic link or an empty directory.
+func copyFile(source, destination string) error {
+	if target, err := os.Readlink(source); err == nil {
+		return os.Symlink(target, destination)
+	}
+	input, err := os.Open(source)
+	if err != nil {
 		return err
 	}
-	return snapshot.CopyFile(source, destination)
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return os.Mkdir(destination, 0o777)
+	}
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close(), os.Chtimes(destination, time.Time{}, info.ModTime()))
 }

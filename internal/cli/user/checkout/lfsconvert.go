@@ -69,7 +69,7 @@ func readEffectiveAttributes(ctx context.Context, repo *gitrepo.Repository, path
 	if err != nil {
 		return nil, err
 	}
-	staged, err := snapshot.ReadStagedFiles(ctx, repo, otherPaths)
+	staged, err := snapshot.ReadStagedFiles(repo, otherPaths)
 	return append(working, staged...), err
 }
 

@@ -2,14 +2,12 @@ package checkout
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/git/gitcli"
 )
 
 // ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
@@ -27,29 +25,17 @@ func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []
 		return nil, nil
 	}
 	paths := snapshot.ListFilePaths(replaced)
-	staged, err := snapshot.ReadStagedFiles(ctx, repo, paths)
+	staged, err := snapshot.ReadStagedFiles(repo, paths)
 	if err != nil {
 		return nil, err
 	}
-	var stagedPaths []string
-	var unstaged []gitrepo.File
-	for index, file := range replaced {
-		if snapshot.GetVersion(staged[index]) == snapshot.GetVersion(file) {
-			stagedPaths = append(stagedPaths, file.Path)
-		} else {
-			unstaged = append(unstaged, file)
+	write := treeWrite{states: states, files: replaced, needsContent: true}
+	for position, file := range replaced {
+		if staged[position].ID == file.ID {
+			write.entries = append(write.entries, snapshot.NewEntry(staged[position]))
 		}
 	}
-	err = applyWrite(ctx, repo, treeWrite{snapshot: states, checkOut: func(git gitcli.Runner) (_ []gitrepo.File, err error) {
-		if git = lfsfiles.WithSmudge(git); len(stagedPaths) > 0 {
-			err = git.WithInput(gitcli.JoinFields(stagedPaths)).Run(ctx, "checkout-index", "--index", "-z", "--stdin")
-		}
-		for index := 0; err == nil && index < len(unstaged); index++ {
-			err = snapshot.WriteContent(ctx, repo, unstaged[index].ID, filepath.Join(git.Directory, filepath.FromSlash(unstaged[index].Path)))
-		}
-		return replaced, err
-	}})
-	if err != nil {
+	if err := applyWrite(ctx, repo, write); err != nil {
 		return nil, err
 	}
 	return paths, verifyReplaced(ctx, repo, replaced)

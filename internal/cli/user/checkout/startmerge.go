@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,11 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -42,21 +43,15 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 	if err != nil {
 		return err
 	}
-	checkOutDraft := write.checkOut
-	write.checkOut = func(git gitcli.Runner) ([]gitrepo.File, error) {
-		files, err := checkOutDraft(git)
-		if err != nil {
-			return nil, err
+	// The user must be able to edit a conflict outside the sparse checkout too.
+	filesByPath := snapshot.IndexByPath(write.files)
+	for _, file := range conflicts {
+		if _, isUpdated := filesByPath[file.Path]; isUpdated || !repo.IsOnDisk(file.Path) {
+			filesByPath[file.Path] = file
 		}
-		// The user must be able to edit a conflict outside the sparse checkout too.
-		filesByPath := snapshot.IndexByPath(files)
-		conflicts = slices.DeleteFunc(conflicts, func(file gitrepo.File) bool { return filesByPath[file.Path] != file && repo.IsOnDisk(file.Path) })
-		maps.Copy(filesByPath, snapshot.IndexByPath(conflicts))
-		if err := checkOutFiles(ctx, git, conflicts); err != nil {
-			return nil, err
-		}
-		return slices.Collect(maps.Values(filesByPath)), snapshot.SetIndexRecords(ctx, git, stages)
 	}
+	write.files = slices.Collect(maps.Values(filesByPath))
+	write.entries = append(slices.DeleteFunc(write.entries, func(entry gitindex.Entry) bool { return slices.Contains(textConflicts, entry.Path) }), stages...)
 	write.finish = func() error { return writeMergeState(context.WithoutCancel(ctx), repo, commit) }
 	return applyWrite(ctx, repo, write)
 }
@@ -90,35 +85,37 @@ func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, 
 	return tree, files, err
 }
 
-// listConflictStages returns the index records that make paths unmerged in a merge of theirs into HEAD.
-func listConflictStages(ctx context.Context, repo *gitrepo.Repository, theirs oid.ID, paths []string) ([]string, error) {
+// listConflictStages returns the edits of the index that make paths unmerged in a merge of theirs into HEAD.
+func listConflictStages(ctx context.Context, repo *gitrepo.Repository, theirs oid.ID, paths []string) (entries []gitindex.Entry, _ error) {
 	merge, err := rewrite.MergeCommits(ctx, repo, repo.Head, theirs)
 	if err != nil {
 		return nil, err
 	}
-	stagesByPath := map[string][]string{}
+	stagesByPath := map[string][]gitindex.Entry{}
 	for _, record := range merge.Stages {
-		_, path, _ := strings.Cut(record, "\t")
-		stagesByPath[path] = append(stagesByPath[path], record)
+		// A record is "MODE ID STAGE<tab>PATH".
+		fields, path, _ := strings.Cut(record, "\t")
+		entry, blob := gitindex.Entry{Path: path}, ""
+		_, scanError := fmt.Sscanf(fields, "%o %s %d", &entry.Mode, &blob, &entry.Stage)
+		if entry.ID, err = oid.Parse(blob); cmp.Or(scanError, err) != nil {
+			return nil, fmt.Errorf("invalid record %q in the output of git merge-tree", record)
+		}
+		stagesByPath[path] = append(stagesByPath[path], entry)
 	}
-	var records []string
 	for _, path := range paths {
-		records = append(append(records, "0 "+oid.Zero.String()+"\t"+path), stagesByPath[path]...)
-		if len(stagesByPath[path]) > 0 {
+		if entries = append(entries, stagesByPath[path]...); len(stagesByPath[path]) > 0 {
 			continue
 		}
 		// Git's own merge has no conflict at this path.
-		versions, err := repo.LookUpVersions(path, merge.Base, repo.Head, theirs)
+		versions, err := repo.Trees.LookUpVersions(path, merge.Base, repo.Head, theirs)
 		if err != nil {
 			return nil, err
 		}
-		for index, version := range versions {
-			if !version.IsAbsent() {
-				records = append(records, fmt.Sprintf("%o %s %d\t%s", uint32(version.Mode), version.ID, index+1, path))
-			}
+		for position, version := range versions {
+			entries = append(entries, gitindex.Entry{Path: path, Mode: version.Mode, ID: version.ID, Stage: uint8(position + 1)})
 		}
 	}
-	return records, nil
+	return entries, nil
 }
 
 // writeMergeState writes the files from which "git commit" takes the message and the second parent of draft.

@@ -1,18 +1,19 @@
 package checkout
 
 import (
-	"cmp"
 	"context"
 	"maps"
+	"os"
+	"path"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -42,7 +43,7 @@ func MoveBranchDiscarding(ctx context.Context, repo *gitrepo.Repository, target 
 	if target == oldHead && len(discarded.Files) == 0 {
 		return nil
 	}
-	tree, err := repo.GetTreeID(target)
+	tree, err := repo.Trees.GetRoot(target)
 	if err != nil {
 		return err
 	}
@@ -59,176 +60,189 @@ func MoveBranchDiscarding(ctx context.Context, repo *gitrepo.Repository, target 
 
 // PrepareUpdate returns a *BlockedError if uncommitted changes block an update to target.
 func PrepareUpdate(ctx context.Context, repo *gitrepo.Repository, target oid.ID) error {
-	tree, err := repo.GetTreeID(target)
+	tree, err := repo.Trees.GetRoot(target)
 	if err == nil && target != repo.Head {
 		_, err = planUpdate(ctx, repo, tree, snapshot.Inventory{})
 	}
 	return err
 }
 
-// planUpdate returns the write that gives the working tree the differences from HEAD with discarded to tree.
-func planUpdate(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, discarded snapshot.Inventory) (treeWrite, error) {
-	write, discardedFiles := treeWrite{tree: tree, snapshot: snapshot.FileStates{}}, discarded.ListWorkingFiles()
-	source, err := repo.ReplaceInCommit(ctx, repo.Head, discardedFiles)
+// planUpdate returns the write that gives the working tree the differences from HEAD with discarded to tree. It examines only their paths.
+func planUpdate(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, discarded snapshot.Inventory) (write treeWrite, err error) {
+	write = treeWrite{tree: tree, states: snapshot.FileStates{}, isWhole: true}
+	if write.index, err = snapshot.ReadIndex(repo); err != nil {
+		return write, err
+	}
+	if err := RefuseUnmergedPaths(ctx, repo, write.index.ListUnmergedPaths()); err != nil {
+		return write, err
+	}
+	discardedFiles := discarded.ListWorkingFiles()
+	source, err := repo.Trees.ReplaceInCommit(repo.Head, discardedFiles)
 	if err != nil {
 		return write, err
 	}
-	differences, err := repo.Diff(ctx, source, tree)
+	differences, err := repo.Trees.Diff(source, tree)
 	if err != nil {
 		return write, err
 	}
-	gittransfer.PrefetchDifferences(ctx, repo, differences)
-	maps.Copy(write.snapshot, discarded.Snapshot)
-	for _, difference := range differences {
-		snapshot.AddFileStates(repo, write.snapshot, difference.New.Path)
+	newFiles := make([]trees.File, len(differences))
+	for position, difference := range differences {
+		newFiles[position] = difference.New
 	}
-	updatedFiles, err := checkLocalChanges(ctx, repo, differences, snapshot.IndexByPath(discardedFiles))
-	write.checkOut = func(git gitcli.Runner) ([]gitrepo.File, error) {
-		if err := snapshot.SetIndexEntries(ctx, git, slices.Concat(discardedFiles, updatedFiles)); err != nil {
-			return nil, err
+	maps.Copy(write.states, discarded.Snapshot)
+	snapshot.AddFileStates(repo, write.states, snapshot.ListFilePaths(newFiles)...)
+	isCurrent, err := checkLocalChanges(ctx, repo, write.index, differences, snapshot.IndexByPath(discardedFiles))
+	if err != nil {
+		return write, err
+	}
+	isOmitted, err := findOmittedFiles(ctx, repo, write, newFiles)
+	newByPath := snapshot.IndexByPath(newFiles)
+	for _, file := range discardedFiles {
+		if _, isUpdated := newByPath[file.Path]; !isUpdated {
+			write.entries = append(write.entries, snapshot.NewEntry(file))
 		}
-		// Git writes no file whose entry in the index is already that of tree.
-		arguments := append([]string{"diff", "--cached", "-R", "--ignore-submodules=none"}, gitrepo.RawDiffOptions...)
-		files, err := gitrepo.ListNewFiles(ctx, git, append(arguments, tree.String(), "--"))
-		if err != nil {
-			return nil, err
+	}
+	for _, file := range newFiles {
+		entry := snapshot.NewEntry(file)
+		switch staged := write.index.Find(file.Path); {
+		case isCurrent[file] && gitindex.HaveSameVersion(staged, entry):
+			continue
+		case isCurrent[file]:
+		case isOmitted[file.Path]:
+			entry.SkipWorktree, write.files = true, append(write.files, trees.File{Path: file.Path})
+		default:
+			entry.SkipWorktree, write.files = staged.SkipWorktree && !snapshot.IsSparse(repo), append(write.files, file)
 		}
-		files = slices.DeleteFunc(files, func(file gitrepo.File) bool { _, isUpdated := write.snapshot[file.Path]; return !isUpdated })
-		arguments = []string{"-m", cmp.Or(source, object.EmptyTreeID).String(), tree.String()}
-		keptPaths, err := keepEntriesOutsideCone(ctx, repo, git, write.snapshot)
-		if err != nil {
-			return nil, err
-		}
-		if len(keptPaths) > 0 {
-			arguments = slices.Insert(arguments, 0, "--quiet") // Git would report each of them as an error.
-		}
-		if err := runReadTree(ctx, repo, git, arguments...); err != nil {
-			return nil, err
-		}
-		return files, checkOutPartners(ctx, repo, git, files, keptPaths)
+		write.entries = append(write.entries, entry)
 	}
 	return write, err
 }
 
-// runReadTree checks files out. Unlike "git checkout", it fails if it cannot write one.
-func runReadTree(ctx context.Context, repo *gitrepo.Repository, git gitcli.Runner, arguments ...string) error {
-	options := []string{"read-tree", "-u", "--no-recurse-submodules"}
-	if repo.Progress != nil {
-		options = append(options, "-v")
+// overlap is the relation of an uncommitted change to an update of its file.
+type overlap int
+
+const (
+	// overlapEdit is content that the update would destroy.
+	overlapEdit overlap = iota
+	// overlapMissing is an unstaged delete of a file that the update changes.
+	overlapMissing
+	// overlapDelete is a delete that the update also makes.
+	overlapDelete
+	// overlapCurrent is a file that already has its new content, as an interrupted update leaves it.
+	overlapCurrent
+)
+
+// classifyOverlap takes the versions of a path that has an uncommitted change, and the version that an update gives it.
+func classifyOverlap(local snapshot.LocalVersions, updated trees.File) overlap {
+	switch {
+	case local.HasStagedOnlyEdit() && local.Staged.ID != updated.ID:
+		return overlapEdit
+	case local.Working.IsAbsent() && updated.IsAbsent():
+		return overlapDelete
+	case local.Working.IsAbsent() && local.Staged.ID == local.Committed.ID:
+		return overlapMissing
+	case local.Working.ID != updated.ID:
+		return overlapEdit
 	}
-	return git.Run(ctx, append(options, arguments...)...)
+	return overlapCurrent
 }
 
 // checkLocalChanges returns a *BlockedError if differences overlap uncommitted changes other than discarded.
-// Otherwise it returns the files that already have their new content, as an interrupted update leaves them.
-func checkLocalChanges(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference, discarded map[string]gitrepo.File) ([]gitrepo.File, error) {
-	changes, err := snapshot.ListChanges(ctx, repo)
-	if err != nil {
-		return nil, err
-	}
-	if err := refuseUnmerged(ctx, repo, changes); err != nil {
-		return nil, err
-	}
-	changes = slices.DeleteFunc(changes, func(change snapshot.Change) bool { return discarded[change.Path].Path != "" })
-	overlap, err := findOverlap(ctx, repo, append(changes, listIgnoredObstacles(repo, changes, differences)...), differences)
-	if err != nil {
-		return nil, err
-	}
-	blocked, err := findBlockingDeletes(ctx, repo, overlap)
-	if err != nil {
-		return nil, err
-	}
-	blocked.Paths = append(overlap.editedPaths, blocked.Paths...)
-	if len(blocked.Paths) > 0 {
-		return nil, &blocked
-	}
-	return overlap.unstagedFiles, nil
-}
-
-// overlap sorts uncommitted changes by what an update does to their files.
-type overlap struct {
-	// editedPaths have other content than the update gives them.
-	editedPaths []string
-	// unstagedFiles already have that content, but not in the index.
-	unstagedFiles []gitrepo.File
-	// missingPaths are deleted without staging, and the update has a new version of them.
-	missingPaths []string
-	// deletedPaths are deleted both in the working tree and by the update.
-	deletedPaths []string
-	// otherPaths are not changed by the update.
-	otherPaths []string
-}
-
-func findOverlap(ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, differences []gitrepo.Difference) (overlap, error) {
-	newFiles := make(map[filekey.Key]gitrepo.File, len(differences))
+// Otherwise it returns the new versions that are already on disk.
+func checkLocalChanges(
+	ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, differences []trees.Difference, discarded map[string]trees.File,
+) (isCurrent map[trees.File]bool, _ error) {
+	newFiles := make(map[filekey.Key]trees.File, len(differences))
 	for _, difference := range differences {
 		if key := filekey.FromPath(difference.New.Path); newFiles[key].IsAbsent() {
 			newFiles[key] = difference.New
 		}
 	}
-	isOther := func(change snapshot.Change) bool { return newFiles[filekey.FromPath(change.Path)].Path == "" }
-	result := overlap{otherPaths: snapshot.ListChangedPaths(changes, isOther)}
-	if changes = slices.DeleteFunc(changes, isOther); len(changes) == 0 {
-		return result, nil
-	}
-	inventory, err := snapshot.ReadInventory(ctx, repo, snapshot.ListChangedPaths(changes, func(snapshot.Change) bool { return true }), false)
-	for index, local := range inventory.Files {
-		change := changes[index]
-		newFile := newFiles[filekey.FromPath(change.Path)]
-		switch {
-		case local.HasStagedOnlyEdit() && local.Staged.ID != newFile.ID:
-			result.editedPaths = append(result.editedPaths, change.Path)
-		case local.Working.IsAbsent() && newFile.IsAbsent():
-			result.deletedPaths = append(result.deletedPaths, change.Path)
-		case change.IsMissing:
-			result.missingPaths = append(result.missingPaths, change.Path)
-		case local.Working.ID != newFile.ID:
-			result.editedPaths = append(result.editedPaths, change.Path)
-		}
-		if local.Working.ID == newFile.ID && local.Staged.ID != newFile.ID && !change.IsMissing {
-			result.unstagedFiles = append(result.unstagedFiles, gitrepo.File{Path: change.Path, Mode: newFile.Mode, ID: newFile.ID})
-		}
-	}
-	return result, err
-}
-
-// findBlockingDeletes returns the user's deletes that an update would undo. It must not
-// absorb half of a move either, or the other half would land as a second copy of the file.
-func findBlockingDeletes(ctx context.Context, repo *gitrepo.Repository, overlap overlap) (BlockedError, error) {
-	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 {
-		return BlockedError{}, nil
-	}
-	moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+	changedPaths, err := listChangesAtDifferences(ctx, repo, index, differences)
 	if err != nil {
-		return BlockedError{}, err
+		return nil, err
 	}
-	deletedPaths := slices.Concat(overlap.missingPaths, overlap.deletedPaths)
-	if slices.ContainsFunc(moves.ListConnected(pathspec.MatchFiles(deletedPaths)), pathspec.MatchFiles(overlap.otherPaths)) {
-		return BlockedError{Paths: deletedPaths}, nil
+	isOther := func(path string) bool {
+		return newFiles[filekey.FromPath(path)].Path == "" && discarded[path].Path == ""
 	}
-	return BlockedError{Paths: overlap.missingPaths, DeletedPaths: overlap.missingPaths}, nil
-}
-
-// listIgnoredObstacles returns the files on disk at the paths that differences
-// add, other than changes.
-func listIgnoredObstacles(repo *gitrepo.Repository, changes []snapshot.Change, differences []gitrepo.Difference) []snapshot.Change {
-	isKnown := map[filekey.Key]bool{}
-	for _, change := range changes {
-		isKnown[filekey.FromPath(change.Path)] = true
+	changedPaths = slices.DeleteFunc(changedPaths, func(path string) bool { return isOther(path) || discarded[path].Path != "" })
+	inventory, err := snapshot.ReadInventory(ctx, repo, changedPaths, false)
+	if err != nil {
+		return nil, err
 	}
-	// The file system may find a renamed file under its new spelling.
-	for _, difference := range differences {
-		if difference.Old.Mode != 0 {
-			isKnown[filekey.FromPath(difference.Old.Path)] = true
+	isCurrent, pathsByOverlap := map[trees.File]bool{}, map[overlap][]string{overlapEdit: listIndexObstacles(index, differences, isOther)}
+	for _, local := range inventory.Files {
+		kind := classifyOverlap(local, newFiles[filekey.FromPath(local.Working.Path)])
+		pathsByOverlap[kind], isCurrent[local.Working] = append(pathsByOverlap[kind], local.Working.Path), kind == overlapCurrent
+	}
+	missingPaths := pathsByOverlap[overlapMissing]
+	blocked := BlockedError{Paths: missingPaths, DeletedPaths: missingPaths}
+	// An update must not absorb half of a move, or the other half would land as a second copy of the file.
+	if deletedPaths := slices.Concat(missingPaths, pathsByOverlap[overlapDelete]); len(deletedPaths) > 0 {
+		moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(moves.ListConnected(pathspec.MatchFiles(deletedPaths)), isOther) {
+			blocked = BlockedError{Paths: deletedPaths}
 		}
 	}
-	var obstacles []snapshot.Change
+	if blocked.Paths = slices.Concat(pathsByOverlap[overlapEdit], blocked.Paths); len(blocked.Paths) > 0 {
+		return nil, &blocked
+	}
+	return isCurrent, nil
+}
+
+// listChangesAtDifferences returns the paths with uncommitted changes at or below those of differences, in any spelling.
+// It includes an untracked file at such a path, also an ignored one.
+func listChangesAtDifferences(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, differences []trees.Difference) ([]string, error) {
+	if len(differences) == 0 {
+		return nil, nil
+	}
+	var paths []string
+	oldPaths := map[filekey.Key]string{}
 	for _, difference := range differences {
-		if path := difference.New.Path; !isKnown[filekey.FromPath(path)] {
-			if repo.IsOnDisk(path) {
-				obstacles = append(obstacles, snapshot.Change{Path: path})
+		if paths = append(paths, difference.Old.Path); !difference.Old.IsAbsent() {
+			oldPaths[filekey.FromPath(difference.Old.Path)] = difference.Old.Path
+		}
+	}
+	tree := repo.GetWorktree()
+	paths = tree.ListSpellings(paths)
+	changes, err := snapshot.ListTrackedChanges(ctx, repo, paths)
+	untracked := slices.DeleteFunc(paths, func(path string) bool {
+		if index.Find(path).Mode != 0 || !repo.IsOnDisk(path) {
+			return true
+		}
+		// The file system may find a tracked file under another spelling.
+		oldPath := oldPaths[filekey.FromPath(path)]
+		info, _ := tree.Lstat(path)
+		oldInfo, _ := tree.Lstat(oldPath)
+		return oldPath != path && os.SameFile(info, oldInfo)
+	})
+	changedPaths := append(snapshot.ListChangedPaths(changes, func(snapshot.Change) bool { return true }), untracked...)
+	return slices.Compact(slices.Sorted(slices.Values(changedPaths))), err
+}
+
+// listIndexObstacles returns the staged entries that differences would displace without a file on disk showing it:
+// another commit of a submodule, and a file, accepted by isOther, that is above or below a new one.
+func listIndexObstacles(index *gitindex.Index, differences []trees.Difference, isOther func(path string) bool) (paths []string) {
+	for _, difference := range differences {
+		staged := index.Find(difference.New.Path)
+		if staged.Mode == object.ModeGitlink && staged.ID != difference.Old.ID && staged.ID != difference.New.ID {
+			paths = append(paths, staged.Path)
+		}
+		if staged.Mode != 0 || difference.New.IsAbsent() {
+			continue
+		}
+		clashing := slices.Clone(index.ListBelow(staged.Path))
+		for parent := path.Dir(staged.Path); parent != "."; parent = path.Dir(parent) {
+			clashing = append(clashing, index.FindStages(parent)...)
+		}
+		for _, entry := range clashing {
+			if entry.Mode != object.ModeTree && isOther(entry.Path) {
+				paths = append(paths, entry.Path)
 			}
 		}
 	}
-	return obstacles
+	return slices.Compact(paths)
 }

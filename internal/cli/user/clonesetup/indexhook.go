@@ -3,6 +3,7 @@ package clonesetup
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -26,14 +27,12 @@ func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter no
 			"This clone has its own Git hooks, so an edit that you save over a placeholder and stage with Git may go undetected.",
 			"To change that, add this line to "+worktree.HookName+":  git causal "+worktree.HookSubcommand)
 	}
-	if repo.Config.Get("core.splitindex") == "" {
-		return nil
-	}
-	return repo.Git.WriteConfig(ctx, "core.splitindex", "false") // Package worktree reads only the index file itself.
+	return nil
 }
 
 // RunIndexHook serves the hook that setup installs.
 func RunIndexHook(ctx context.Context, reporter notice.Reporter) error {
+	_ = os.Unsetenv("GIT_INDEX_FILE") // Git also runs the hook for a temporary index, as in a stash.
 	repo, err := gitrepo.Open(ctx, "")
 	if err != nil {
 		return err

@@ -158,7 +158,7 @@ func (d *treeDiff) compareDirectory(prefix string, entries []Entry, tree oid.ID)
 	} else if entries[0].ID != tree {
 		// The cache tree has no node below a sparse directory.
 		nested := treeDiff{readTree: d.readTree}
-		if entries, err = readChildren(d.readTree, prefix, entries[0].ID); err == nil {
+		if entries, err = ReadChildren(d.readTree, prefix, entries[0].ID); err == nil {
 			err = nested.compareChildren(prefix, entries, tree)
 		}
 		d.changes = append(d.changes, nested.changes...)
@@ -170,7 +170,7 @@ func (d *treeDiff) compareDirectory(prefix string, entries []Entry, tree oid.ID)
 }
 
 func (d *treeDiff) compareChildren(prefix string, entries []Entry, tree oid.ID) error {
-	children, err := readChildren(d.readTree, prefix, tree)
+	children, err := ReadChildren(d.readTree, prefix, tree)
 	for err == nil && len(entries)+len(children) > 0 {
 		// path is the next child of either side. That of a directory ends with "/", which gives both sides the same order.
 		var path string

@@ -96,14 +96,17 @@ func (f *File) readSplitEntries(own []Entry, link []byte) ([]Entry, error) {
 	return mergeShared(own, shared.Entries, link[oid.Size:])
 }
 
-// Create writes a temporary index for Git, with only entries.
-func Create(path string, entries []Entry) error {
+// New returns an index with only entries.
+func New(entries []Entry) *Index { return (&Index{version: 2}).applyEdits(slices.Clone(entries)) }
+
+// WriteCopy writes x to path, as a temporary index for Git. The copy has the mtime of the original, and so the same racy entries.
+func (x *Index) WriteCopy(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	_, err = (&Index{version: 2}).applyEdits(slices.Clone(entries)).encode(file)
-	return errors.Join(err, file.Close())
+	_, err = x.encode(file)
+	return errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, time.Unix(max(1, int64(x.modifiedAt.Seconds)), 0)))
 }
 
 // Lock is Git's lock of an index. No program changes the index while it is held.
@@ -153,14 +156,14 @@ func (l *Lock) Release() {
 
 // Commit replaces the file by index, which is derived from l.Index, and releases the lock if it succeeds.
 //
-// Git compares the content of a file only if its entry is not older than the index, in whole seconds. A newer index ends that
-// protection, so the size of each such entry is zeroed, which has the same effect, unless isVerified accepts it. isVerified must
-// examine the file when it is called. The new index gets the time of the lock, so that a save after that call is never older.
+// Git compares the content of a file with unchanged stat data only if its entry is racy. The size of each entry that stops
+// being racy is therefore zeroed, which also forces that comparison, unless isVerified accepts it. isVerified must examine the
+// file when it is called. The new index gets the time of the lock as its mtime, so that a save after that call is not older.
 func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 	written, isCopied := *index, false
-	for position := range index.Entries {
-		entry := &index.Entries[position]
-		if entry.Stat.Size == 0 || entry.Stat.Modified.Seconds < l.Index.modifiedAt.Seconds || isVerified(*entry) {
+	written.modifiedAt = newTime(l.lockedAt)
+	for position, entry := range index.Entries {
+		if !l.Index.IsRacy(entry) || written.IsRacy(entry) || entry.Stat.Size == 0 || isVerified(entry) {
 			continue
 		}
 		if !isCopied {
@@ -184,7 +187,6 @@ func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 	if info, err := os.Stat(l.file.path); err == nil && !checksum.IsZero() && info.ModTime().Equal(l.lockedAt) {
 		l.file.mutex.Lock()
 		defer l.file.mutex.Unlock()
-		written.modifiedAt = newTime(l.lockedAt)
 		l.file.cached, l.file.identity = &written, fileIdentity{NewStat(info), checksum}
 	}
 	return nil

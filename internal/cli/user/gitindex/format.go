@@ -229,6 +229,19 @@ func (x *Index) encode(output io.Writer) (checksum oid.ID, _ error) {
 	return checksum, err
 }
 
+// appendResolveUndo records the stages of a conflict that is being resolved. Of two records of one path, Git takes the later.
+func appendResolveUndo(content []byte, stages []Entry) []byte {
+	var modes [4]uint32
+	for _, entry := range stages {
+		modes[entry.Stage] = uint32(entry.Mode)
+	}
+	content = fmt.Appendf(content, "%s\x00%o\x00%o\x00%o\x00", stages[0].Path, modes[1], modes[2], modes[3])
+	for _, entry := range stages {
+		content = append(content, entry.ID[:]...)
+	}
+	return content
+}
+
 func selectFlag(isSet bool, flag uint16) uint16 {
 	if isSet {
 		return flag

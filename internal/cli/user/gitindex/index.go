@@ -48,11 +48,8 @@ type TreeReader func(oid.ID) ([]byte, error)
 func (x *Index) IsSparse() bool { return x.isSparse }
 
 // IsRacy reports whether the file of entry can have been saved again, after Git read it, without a change of its mtime.
-func (x *Index) IsRacy(entry Entry) bool {
-	modified := entry.Stat.Modified
-	return modified.Seconds > x.modifiedAt.Seconds ||
-		modified.Seconds == x.modifiedAt.Seconds && (modified.Nanoseconds == 0 || modified.Nanoseconds >= x.modifiedAt.Nanoseconds)
-}
+// Like Git, it compares whole seconds.
+func (x *Index) IsRacy(entry Entry) bool { return entry.Stat.Modified.Seconds >= x.modifiedAt.Seconds }
 
 // search returns the position of the first entry whose path does not sort before path.
 func search(entries []Entry, path string) int {
@@ -79,7 +76,7 @@ func (x *Index) LookUp(path string, readTree TreeReader) (_ Entry, err error) {
 		if directory.Mode == 0 {
 			return (&Index{Entries: entries}).Find(path), nil
 		}
-		entries, err = readChildren(readTree, directory.Path, directory.ID)
+		entries, err = ReadChildren(readTree, directory.Path, directory.ID)
 	}
 	return Entry{}, err
 }
@@ -102,6 +99,16 @@ func selectBelow(entries []Entry, directory string) []Entry {
 	return entries[search(entries, directory+"/"):search(entries, directory+"0")] // "0" follows "/".
 }
 
+// ListUnmergedPaths returns the paths that have a conflict.
+func (x *Index) ListUnmergedPaths() (paths []string) {
+	for position := range x.Entries {
+		if x.Entries[position].Stage != 0 {
+			paths = append(paths, x.Entries[position].Path)
+		}
+	}
+	return slices.Compact(paths)
+}
+
 // Expand replaces each sparse directory above one of paths by its children, until paths have entries of their own.
 func (x *Index) Expand(paths []string, readTree TreeReader) (*Index, error) {
 	for x.isSparse {
@@ -112,7 +119,7 @@ func (x *Index) Expand(paths []string, readTree TreeReader) (*Index, error) {
 			if directory.Mode == 0 || isExpanded[directory.Path] {
 				continue
 			}
-			children, err := readChildren(readTree, directory.Path, directory.ID)
+			children, err := ReadChildren(readTree, directory.Path, directory.ID)
 			if err != nil {
 				return nil, err
 			}
@@ -126,8 +133,8 @@ func (x *Index) Expand(paths []string, readTree TreeReader) (*Index, error) {
 	return x, nil
 }
 
-// readChildren returns the entries of tree as a sparse index would have them. prefix is "" or ends with "/".
-func readChildren(readTree TreeReader, prefix string, tree oid.ID) (children []Entry, _ error) {
+// ReadChildren returns the entries of tree as a sparse index would have them. prefix is "" or ends with "/".
+func ReadChildren(readTree TreeReader, prefix string, tree oid.ID) (children []Entry, _ error) {
 	if tree.IsZero() || tree == object.EmptyTreeID {
 		return nil, nil
 	}
@@ -182,6 +189,7 @@ func compareEntries(left, right Entry) int {
 func (x *Index) applyEdits(edits []Entry) *Index {
 	slices.SortStableFunc(edits, compareEntries)
 	result, remaining := *x, x.Entries
+	result.resolveUndo = slices.Clip(x.resolveUndo)
 	result.Entries, result.cacheTree = make([]Entry, 0, len(x.Entries)+len(edits)), maps.Clone(x.cacheTree)
 	for len(edits) > 0 {
 		path := edits[0].Path
@@ -199,12 +207,22 @@ func (x *Index) applyEdits(edits []Entry) *Index {
 		if !slices.EqualFunc(oldEntries, newEntries, HaveSameVersion) {
 			result.cacheTree.invalidate(path)
 		}
+		if len(oldEntries) > 0 && oldEntries[0].Stage != 0 {
+			result.resolveUndo = appendResolveUndo(result.resolveUndo, oldEntries)
+		}
 		if len(oldEntries) != len(newEntries) {
 			result.untracked = nil
 		}
 		remaining, edits = remaining[end:], edits[editCount:]
 	}
 	result.Entries = append(result.Entries, remaining...)
+	return &result
+}
+
+// ForgetResolutions returns the index without its resolve-undo records, as a checkout of a commit leaves it.
+func (x *Index) ForgetResolutions() *Index {
+	result := *x
+	result.resolveUndo = nil
 	return &result
 }
 

@@ -170,6 +170,8 @@ func TestConflictsIntentToAddAndResolveUndoSurviveAWrite(t *testing.T) {
 	r.requireAgreement()
 	require.Equal(t, status, r.runGit("status", "--short"))
 	require.Equal(t, resolveUndo, r.runGit("ls-files", "--resolve-undo"))
+	r.updateIndex(true, Entry{Path: "z"})
+	require.Equal(t, resolveUndo+"\n"+strings.ReplaceAll(resolveUndo, "\ta0", "\tz"), r.runGit("ls-files", "--resolve-undo"))
 }
 
 func TestWriteDoesNotHideARacilyCleanEdit(t *testing.T) {
@@ -233,7 +235,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 		entries[number] = Entry{Path: fmt.Sprintf("Content/Maps/Area%03d/Actor%06d.uasset", number/400, number), Mode: object.ModeFile}
 	}
 	path := filepath.Join(b.TempDir(), "index")
-	require.NoError(b, Create(path, entries))
+	require.NoError(b, New(entries).WriteCopy(path))
 	var index *Index
 	b.Run("read", func(b *testing.B) {
 		for b.Loop() {

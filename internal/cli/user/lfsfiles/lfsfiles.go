@@ -2,13 +2,17 @@
 package lfsfiles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/refdb"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -56,9 +60,28 @@ func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []g
 	return selected, nil
 }
 
-func ListStagedFiles(ctx context.Context, repo *gitrepo.Repository, gitDirectory string) ([]gitrepo.File, error) {
-	git := repo.Git.WithEnvironment("GIT_DIR="+gitDirectory, "GIT_INDEX_FILE="+filepath.Join(gitDirectory, "index"))
-	return gitrepo.ListNewFiles(ctx, git, append([]string{"diff", "--cached", "--ignore-submodules=all"}, gitrepo.RawDiffOptions...))
+// ListStagedFiles returns the versions in the index of the worktree with gitDirectory that differ from its HEAD. That of a delete or a conflict is absent.
+func ListStagedFiles(ctx context.Context, repo *gitrepo.Repository, gitDirectory string) (files []trees.File, err error) {
+	file, head := repo.Index, refdb.Head{Commit: repo.Head}
+	if gitDirectory != repo.GitDirectory {
+		file = gitindex.NewFile(filepath.Join(gitDirectory, "index"))
+		refs := refdb.New(repo.Git.WithEnvironment("GIT_DIR="+gitDirectory), gitDirectory, repo.CommonDirectory, repo.Config.Get("extensions.refstorage") == "reftable")
+		head, err = refs.ReadHead(ctx)
+	}
+	index, readError := file.Read()
+	root, rootError := repo.Trees.GetRoot(head.Commit)
+	if err := cmp.Or(err, readError, rootError); err != nil {
+		return nil, err
+	}
+	differences, err := index.DiffTree(root, repo.Objects.ReadTree)
+	for _, difference := range differences {
+		if staged := difference.Staged; staged.Stage != 0 || !staged.Mode.IsBlob() && difference.Committed.Mode.IsBlob() {
+			files = append(files, trees.File{Path: staged.Path})
+		} else if staged.Mode.IsBlob() && !staged.IntentToAdd {
+			files = append(files, trees.File{Path: staged.Path, Mode: staged.Mode, ID: staged.ID})
+		}
+	}
+	return files, err
 }
 
 // ListPendingPointerFiles returns the versions that are staged, or that the commits after base add.

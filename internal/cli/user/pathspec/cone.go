@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -21,23 +25,42 @@ var ErrSparsePatterns = errors.New("the sparse checkout has patterns; expected d
 type Cone []string
 
 // ReadCone returns the working copy's cone.
-func ReadCone(ctx context.Context, repo *gitrepo.Repository) (Cone, error) {
-	if repo.Config.Get("core.sparsecheckout") != "true" {
+func ReadCone(_ context.Context, repo *gitrepo.Repository) (Cone, error) {
+	if !repo.Config.IsTrue("core.sparsecheckout") {
 		return Cone{""}, nil
 	}
-	if repo.Config.Get("core.sparsecheckoutcone") != "true" {
+	if !repo.Config.IsTrue("core.sparsecheckoutcone") {
 		return nil, ErrSparsePatterns
 	}
-	output, err := repo.Git.Read(ctx, "sparse-checkout", "list")
-	var cone Cone
-	for line := range strings.Lines(output) {
-		directory := strings.TrimSuffix(line, "\n")
-		if unquoted, err := strconv.Unquote(directory); err == nil && directory[0] == '"' {
-			directory = unquoted
-		}
-		cone = append(cone, directory+"/")
+	content, err := os.ReadFile(filepath.Join(repo.GitDirectory, "info", "sparse-checkout"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Cone{""}, nil // Git then omits nothing.
+	} else if err != nil {
+		return nil, err
 	}
-	return cone, err
+	return parseCone(string(content))
+}
+
+var (
+	// conePattern matches a line of a cone: "/DIRECTORY/" includes a directory, and a later "!/DIRECTORY/*/" omits its subdirectories again.
+	conePattern   = regexp.MustCompile(`^(?:/((?:(?:[^\\*?[/]|\\.)+/)+)|/\*|!/((?:(?:[^\\*?[/]|\\.)+/)*)\*/)$`)
+	escapePattern = regexp.MustCompile(`\\(.)`)
+)
+
+func parseCone(patterns string) (Cone, error) {
+	isRecursive := map[string]bool{}
+	for line := range strings.Lines(strings.TrimPrefix(patterns, "\ufeff")) {
+		if line = strings.TrimRight(line, " \r\n"); line == "" || line[0] == '#' {
+			continue
+		}
+		match := conePattern.FindStringSubmatch(line)
+		if match == nil {
+			return nil, ErrSparsePatterns
+		}
+		isRecursive[escapePattern.ReplaceAllString(match[1]+match[2], "$1")] = line[0] != '!'
+	}
+	maps.DeleteFunc(isRecursive, func(_ string, isListed bool) bool { return !isListed })
+	return slices.Sorted(maps.Keys(isRecursive)), nil
 }
 
 // HasDirectory reports whether a checkout fills the files directly in directory.

@@ -8,12 +8,11 @@ import (
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
-	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -72,9 +71,8 @@ func UndoSoftResetOfCarry(ctx context.Context, repo *gitrepo.Repository) error {
 	}
 	files := carryHistory.ListFiles(func(filekey.Key) bool { return true })
 	paths := sliceutil.MapSlice(files, GetCarriedPath)
-	isCarried := pathspec.MatchFiles(paths)
-	indexed, err := repo.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return isCarried(file.Path) })
-	if err != nil || slices.ContainsFunc(files, func(file carry.File) bool { return indexed[file.Path].ID != file.ID }) {
+	staged, err := snapshot.ReadStagedFiles(repo, paths)
+	if err != nil || !slices.EqualFunc(files, staged, func(file carry.File, indexed trees.File) bool { return indexed.ID == file.ID }) {
 		return err
 	}
 	working, err := snapshot.ReadWorkingFiles(ctx, repo, paths, false)

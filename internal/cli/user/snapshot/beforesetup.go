@@ -2,14 +2,12 @@ package snapshot
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -48,21 +46,10 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 	edits = slices.DeleteFunc(edits, func(edit gitrepo.Difference) bool {
 		return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 || edit.New.ID == edit.Old.ID
 	})
-	replaced := make([]gitrepo.File, len(edits))
-	for index, edit := range edits {
-		replaced[index] = edit.Old
-	}
-	cone, err := pathspec.ReadCone(ctx, repo)
-	if errors.Is(err, pathspec.ErrSparsePatterns) {
-		cone = pathspec.Cone{""}
-	} else if err != nil {
-		return nil, err
-	}
-	_, pointers, err := selectLocalBlobs(ctx, repo, replaced)
+	cone, err := readConeOrAll(ctx, repo)
 	found := unseenVersions{}
 	for _, edit := range edits {
-		pointer, isPointer := pointers[edit.Old.ID]
-		if IsSparse(repo) && !cone.HasFile(edit.Old.Path) || isPointer && pointer.Size > 0 && !lfsfiles.GetLFSStore(repo).HasObject(pointer) {
+		if !cone.HasFile(edit.Old.Path) || lacksLFSObject(repo, edit.Old.ID) {
 			found[GetVersion(edit.Old)] = unseenVersion{EditID: edit.New.ID}
 		}
 	}

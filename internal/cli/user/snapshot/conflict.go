@@ -3,19 +3,15 @@ package snapshot
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strings"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/cli/user/worktree"
-	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/object"
 )
 
 const (
@@ -28,81 +24,25 @@ const (
 // UnmergedFile is a conflict in the index. A side that lacks the file is absent.
 type UnmergedFile struct{ Base, Ours, Theirs gitrepo.File }
 
-// ListUnmerged returns the conflicts in the index by path.
-func ListUnmerged(ctx context.Context, repo *gitrepo.Repository) (map[string]UnmergedFile, error) {
-	output, err := repo.Git.Read(ctx, "ls-files", "--unmerged", "--sparse", "-z")
+// ListUnmerged returns the conflicts in the index, by path.
+func ListUnmerged(_ context.Context, repo *gitrepo.Repository) (map[string]UnmergedFile, error) {
+	index, err := repo.Index.Read()
 	if err != nil {
 		return nil, err
 	}
-	unmerged := map[string]UnmergedFile{}
-	for _, record := range gitcli.SplitFields(output) {
-		// A record is "mode id stage<tab>path".
-		header, path, _ := strings.Cut(record, "\t")
-		fields := strings.Fields(header)
-		if len(fields) != 3 {
-			return nil, fmt.Errorf("invalid record %q in the list of unmerged files", record)
-		}
-		file, err := gitrepo.ParseFile(path, fields[0], fields[1])
-		if err != nil {
-			return nil, err
-		}
-		conflict := cmp.Or(unmerged[path], UnmergedFile{Ours: gitrepo.File{Path: path}, Theirs: gitrepo.File{Path: path}})
-		switch fields[2] {
-		case "1":
-			conflict.Base = file
-		case "2":
-			conflict.Ours = file
-		case "3":
-			conflict.Theirs = file
-		}
-		unmerged[path] = conflict
-	}
-	return unmerged, nil
+	return findConflicts(index), nil
 }
 
-// ReadWorkingFiles returns the entries that committing paths would store. With isStored it also stores their blobs.
-func ReadWorkingFiles(ctx context.Context, repo *gitrepo.Repository, paths []string, isStored bool) ([]gitrepo.File, error) {
-	var options []string
-	if isStored {
-		options = []string{"-w"}
-	}
-	files := make([]gitrepo.File, len(paths))
-	var regularPaths []string
-	for index, path := range paths {
-		files[index].Path = path
-		info, err := repo.GetWorktree().Lstat(path)
-		switch {
-		case !worktree.MayExist(err):
-		case err != nil:
-			return nil, err
-		case info.IsDir():
-		case info.Mode().IsRegular():
-			files[index].Mode, regularPaths = object.ModeFile, append(regularPaths, path)
-		default:
-			target, err := os.Readlink(repo.GetAbsolutePath(path))
-			if err != nil {
-				return nil, err
-			}
-			id, err := gitrepo.ReadID(ctx, repo.Git.WithInput(target), append([]string{"hash-object", "--stdin"}, options...)...)
-			if err != nil {
-				return nil, err
-			}
-			files[index].Mode, files[index].ID = object.ModeSymlink, id
+func findConflicts(index *gitindex.Index) map[string]UnmergedFile {
+	unmerged := map[string]UnmergedFile{}
+	for _, path := range index.ListUnmergedPaths() {
+		sides := [4]trees.File{2: {Path: path}, 3: {Path: path}}
+		for _, entry := range index.FindStages(path) {
+			sides[entry.Stage] = trees.File{Path: path, Mode: entry.Mode, ID: entry.ID}
 		}
+		unmerged[path] = UnmergedFile{sides[1], sides[2], sides[3]}
 	}
-	if len(regularPaths) == 0 {
-		return files, nil
-	}
-	ids, err := repo.HashFiles(ctx, regularPaths, options...)
-	if err != nil {
-		return nil, err
-	}
-	for index := range files {
-		if files[index].Mode == object.ModeFile {
-			files[index].ID, ids = ids[0], ids[1:]
-		}
-	}
-	return files, nil
+	return unmerged
 }
 
 // HasWorkingMarkers reports whether the file on disk is text with conflict markers.
@@ -151,9 +91,6 @@ func HasConflictMarkers(content io.Reader) bool {
 	}
 	return true
 }
-
-// IsUnmerged reports a conflict that is not marked as resolved.
-func (c Change) IsUnmerged() bool { return c.isUnmerged }
 
 // ReadSmallWorkingFile returns nil unless path is a readable regular file of at most maxSize bytes.
 func ReadSmallWorkingFile(repo *gitrepo.Repository, path string, maxSize int64) []byte {

@@ -2,11 +2,13 @@ package snapshot
 
 import (
 	"context"
+	"io"
 	"os"
 	"slices"
 
 	"causal.example/causal/internal/cli/user/conversion"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 )
 
 // FindCorruptions returns, by path, the conversions that would change the binary working files among paths.
@@ -52,14 +54,20 @@ func findFileCorruption(absolutePath string, attributes conversion.Attributes) (
 
 // ListConvertedFiles returns the binary working files among paths whose staged version has other line ends.
 // An attribute that has since been corrected leaves such a version, and Git takes the file for unchanged.
-func ListConvertedFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]string, error) {
+func ListConvertedFiles(_ context.Context, repo *gitrepo.Repository, paths []string) ([]string, error) {
 	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !IsBinaryOnDisk(repo, path) })
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	staged, err := ReadStagedFiles(ctx, repo, paths)
-	return ListFilePaths(slices.DeleteFunc(staged, func(file gitrepo.File) bool {
-		return !file.Mode.IsRegular() || compareWorkingFile(repo, file) != conversion.EqualWithoutCR
+	staged, err := ReadStagedFiles(repo, paths)
+	return ListFilePaths(slices.DeleteFunc(staged, func(file trees.File) bool {
+		similarity := conversion.Different // It stays so if the file or the blob cannot be read.
+		return !file.Mode.IsRegular() || !testWorkingFile(repo, file.Path, func(working io.Reader) bool {
+			return repo.Objects.StreamBlob(file.ID, func(blob io.Reader, _ int64) (err error) {
+				similarity, err = conversion.Compare(blob, working)
+				return err
+			}) == nil && similarity == conversion.EqualWithoutCR
+		})
 	})), err
 }
 

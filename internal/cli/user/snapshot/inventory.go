@@ -3,13 +3,13 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"os"
 	"time"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -27,51 +27,44 @@ type Inventory struct {
 	Snapshot FileStates
 }
 
-// ReadInventory hashes each of paths, whatever Git assumes about it. With isStored it also stores the blobs.
-func ReadInventory(ctx context.Context, repo *gitrepo.Repository, paths []string, isStored bool) (Inventory, error) {
-	inventory := Inventory{Snapshot: FileStates{}}
-	AddFileStates(repo, inventory.Snapshot, paths...)
-	working, err := ReadWorkingFiles(ctx, repo, paths, isStored)
-	if err != nil {
-		return inventory, err
-	}
-	committed, err := repo.LookUpFiles(repo.Head, paths)
-	if err != nil {
-		return inventory, err
-	}
-	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
-	stagedByPath := IndexByPath(staged)
-	for index, path := range paths {
-		versions := LocalVersions{committed[index], cmp.Or(stagedByPath[path], committed[index]), working[index]}
-		if versions.Working.Mode.IsRegular() && versions.Staged.Mode.IsRegular() {
-			versions.Working.Mode = versions.Staged.Mode
+// FileStates has the metadata of working files at one moment, by path. It is nil for a path without a file.
+type FileStates map[string]fs.FileInfo
+
+// AddFileStates keeps the entries that states already has.
+func AddFileStates(repo *gitrepo.Repository, states FileStates, paths ...string) {
+	for _, path := range paths {
+		if _, isKnown := states[path]; !isKnown {
+			states[path], _ = repo.GetWorktree().Lstat(path) // After an error, any file at path counts as changed.
 		}
-		inventory.Files = append(inventory.Files, versions)
 	}
-	if err != nil {
-		return inventory, err
-	}
-	if err := matchUneditedFiles(ctx, repo, inventory.Files); err != nil || !isStored {
-		return inventory, err
-	}
-	return inventory, storeUnconvertedFiles(ctx, repo, inventory.Files)
 }
 
-// matchUneditedFiles gives a working file the id of its staged version if it has that content, although staging would store another blob.
-func matchUneditedFiles(ctx context.Context, repo *gitrepo.Repository, files []LocalVersions) error {
-	var staged []gitrepo.File
-	for _, file := range files {
-		if file.Working.Mode.IsRegular() && file.Staged.Mode.IsRegular() && file.Working.ID != file.Staged.ID {
-			staged = append(staged, gitrepo.File{Path: file.Working.Path, ID: file.Staged.ID})
-		}
+// ReadInventory reads each of paths, whatever Git assumes about it. With isStored it also stores the blobs.
+func ReadInventory(ctx context.Context, repo *gitrepo.Repository, paths []string, isStored bool) (Inventory, error) {
+	inventory := Inventory{Snapshot: FileStates{}}
+	working, err := ExamineFiles(ctx, repo, paths, isStored)
+	if err != nil {
+		return inventory, err
 	}
-	isUnedited, err := findUneditedFiles(ctx, repo, staged)
-	for index, file := range files {
-		if isUnedited[file.Working.Path] {
-			files[index].Working.ID = file.Staged.ID
-		}
+	committed, err := repo.Trees.LookUpFiles(repo.Head, paths)
+	if err != nil {
+		return inventory, err
 	}
-	return err
+	for position, file := range working {
+		versions := LocalVersions{committed[position], GetFile(file.staged), file.File}
+		// The index of a file system that ignores letter case has the spelling of HEAD.
+		if file.staged.IntentToAdd || file.staged.Mode == 0 && committed[position].Path != file.Path {
+			versions.Staged = committed[position]
+		}
+		if versions.Staged.Mode.IsRegular() && file.hasContentOf(repo, versions.Staged.ID) {
+			versions.Working.ID = versions.Staged.ID
+		}
+		inventory.Files, inventory.Snapshot[file.Path] = append(inventory.Files, versions), file.Info
+	}
+	if !isStored {
+		return inventory, nil
+	}
+	return inventory, storeUnconvertedFiles(ctx, repo, inventory.Files)
 }
 
 // ListWorkingFiles returns the versions on disk.
@@ -133,70 +126,14 @@ func ListFilePaths(files []gitrepo.File) []string {
 	return paths
 }
 
-// listFlaggedEdits returns the edited files that "git status" omits, because of their bit assume-unchanged or skip-worktree.
-func listFlaggedEdits(ctx context.Context, repo *gitrepo.Repository) (edited []string, _ error) {
-	output, err := repo.Git.Read(ctx, "ls-files", "-v", "--sparse", "-z")
-	var flagged []string
-	for _, record := range gitcli.SplitFields(output) {
-		// A record is "tag path". In a sparse checkout, Git itself clears skip-worktree for a file on disk.
-		isSkipped := record[0] == 'S' && !IsSparse(repo)
-		if (record[0] == 'h' || record[0] == 's' || isSkipped) && repo.IsOnDisk(record[2:]) {
-			flagged = append(flagged, record[2:])
-		}
-	}
-	if len(flagged) == 0 {
-		return nil, err
-	}
-	err = WithTemporaryIndex(repo, func(git gitcli.Runner) error {
-		git = git.WithSetting("core.ignoreStat", "false")
-		if err := ClearIndexFlags(ctx, git, flagged); err != nil {
-			return err
-		}
-		changes, err := readStatus(ctx, git, "no")
-		isFlagged := pathspec.MatchFiles(flagged)
-		edited = ListChangedPaths(changes, func(change Change) bool { return change.IsUnstaged && isFlagged(change.Path) })
-		return err
-	})
-	return edited, err
-}
-
-func ClearIndexFlags(ctx context.Context, git gitcli.Runner, paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	for _, option := range []string{"--no-assume-unchanged", "--no-skip-worktree"} {
-		if err := git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", option, "-z", "--stdin"); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// DiffIndexWithHead returns, by path, the index entries that differ from HEAD. An unmerged one is absent.
-func DiffIndexWithHead(ctx context.Context, repo *gitrepo.Repository) (map[string]gitrepo.File, error) {
-	output, err := repo.Git.Read(ctx, "diff-index", "--cached", "-z", "--no-renames", "--no-abbrev", repo.Head.String(), "--")
-	if err != nil {
-		return nil, err
-	}
-	differences, err := gitrepo.ParseRawDiff(output)
-	files := make(map[string]gitrepo.File, len(differences))
-	for _, difference := range differences {
-		files[difference.New.Path] = difference.New
-	}
-	return files, err
-}
-
-// ReadStagedFiles returns the index entry of each of paths.
-func ReadStagedFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]gitrepo.File, error) {
-	staged, err := DiffIndexWithHead(ctx, repo)
-	if err != nil {
-		return nil, err
-	}
-	files, err := repo.LookUpFiles(repo.Head, paths)
-	for index := range files {
-		if file, isStaged := staged[paths[index]]; isStaged {
-			files[index] = file
-		}
+// ReadStagedFiles returns the version that the index has of each of paths.
+func ReadStagedFiles(repo *gitrepo.Repository, paths []string) ([]trees.File, error) {
+	index, err := repo.Index.Read()
+	files := make([]trees.File, len(paths))
+	for position := 0; err == nil && position < len(paths); position++ {
+		var entry gitindex.Entry
+		entry, err = index.LookUp(paths[position], repo.Objects.ReadTree)
+		files[position] = GetFile(entry)
 	}
 	return files, err
 }

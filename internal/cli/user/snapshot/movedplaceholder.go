@@ -18,18 +18,22 @@ func RecordReplacedMoves(repo *gitrepo.Repository, placeholders []lfsfiles.Point
 	if len(replacedPaths) == 0 {
 		return nil
 	}
-	isPointerSized := matchPointerSizes(repo)
-	sources, err := repo.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
-		return isReplaced[file.ID] && isPointerSized(file) && !repo.IsOnDisk(file.Path)
-	})
-	if err != nil || len(sources) == 0 {
+	index, err := repo.Index.Read()
+	if err != nil {
 		return err
+	}
+	var sources []worktree.Version
+	isPointerSized := matchPointerSizes(repo)
+	for _, entry := range index.Entries {
+		if isPointerSized(&entry) && isReplaced[entry.ID] && !repo.IsOnDisk(entry.Path) {
+			sources = append(sources, GetVersion(GetFile(entry)))
+		}
 	}
 	return updateUnseenVersions(repo, func(versions unseenVersions) error {
 		for _, source := range sources {
 			// followUnseenVersions drops a record with a zero EditID while the index has its version. No file has a commit's id.
-			if versions[source.Version].EditID.IsZero() {
-				versions[source.Version] = unseenVersion{EditID: repo.Head, IsSeen: true}
+			if versions[source].EditID.IsZero() {
+				versions[source] = unseenVersion{EditID: repo.Head, IsSeen: true}
 			}
 		}
 		return nil

@@ -2,9 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"errors"
-	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +11,6 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
-	"causal.example/causal/internal/git/oid"
 )
 
 // SelectPlaceholders returns the pointers that are on disk at the paths of files, which are HEAD's and may be absent.
@@ -59,19 +55,4 @@ func IsPlaceholderIn(tree worktree.Worktree, file gitrepo.File) bool {
 	content, readError := os.ReadFile(filepath.Join(tree.Root, filepath.FromSlash(file.Path)))
 	id, hashError := object.ComputeID(object.TypeBlob, content)
 	return readError == nil && hashError == nil && id == file.ID
-}
-
-// WriteContent creates destination with the content that a checkout of blob would write.
-func WriteContent(ctx context.Context, repo *gitrepo.Repository, blob oid.ID, destination string) error {
-	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
-		return err
-	}
-	return lfsfiles.ReadContent(ctx, repo, blob, math.MaxInt64, func(content io.Reader) error {
-		output, err := os.Create(destination)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(output, content)
-		return errors.Join(err, output.Close())
-	})
 }

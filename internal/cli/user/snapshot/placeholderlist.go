@@ -2,23 +2,28 @@ package snapshot
 
 import (
 	"context"
+	"os"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/gitcli"
 )
 
 // ListPlaceholders returns the checked-out files that Git has written as their pointers.
 // It reads only those whose size in the index is that of a pointer.
 func ListPlaceholders(ctx context.Context, repo *gitrepo.Repository) ([]lfsfiles.PointerFile, error) {
-	indexed, err := repo.GetWorktree().ListIndexedFiles(matchPointerSizes(repo))
+	index, err := repo.Index.Read()
 	if err != nil {
 		return nil, err
 	}
-	files := make([]gitrepo.File, 0, len(indexed))
-	for _, file := range indexed {
-		files = append(files, gitrepo.File{Path: file.Path, Mode: object.ModeFile, ID: file.ID})
+	var files []trees.File
+	isPointerSized := matchPointerSizes(repo)
+	for position := range index.Entries {
+		if isPointerSized(&index.Entries[position]) {
+			files = append(files, GetFile(index.Entries[position]))
+		}
 	}
 	return SelectPlaceholders(ctx, repo, files)
 }
@@ -26,4 +31,9 @@ func ListPlaceholders(ctx context.Context, repo *gitrepo.Repository) ([]lfsfiles
 // HasSkippingFilter reports whether "git lfs install --skip-smudge" has made every checkout write placeholders.
 func HasSkippingFilter(repo *gitrepo.Repository) bool {
 	return strings.HasSuffix(repo.Config.Get("filter.lfs.process"), " --skip")
+}
+
+// IsSmudgeLimited reports whether the user's settings make Git LFS write some files as placeholders.
+func IsSmudgeLimited(repo *gitrepo.Repository) bool {
+	return gitcli.IsTrue(os.Getenv("GIT_LFS_SKIP_SMUDGE")) || HasSkippingFilter(repo) || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != ""
 }

@@ -13,9 +13,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/worktree"
-	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -63,22 +61,6 @@ func findUnfinishedWrites(ctx context.Context, repo *gitrepo.Repository, changes
 		return isWritten, nil
 	}
 	return isWritten, StoreUnfinishedWrites(repo, nil)
-}
-
-// selectLocalBlobs returns those of files whose blobs are in the clone, and the LFS pointers among them by blob.
-func selectLocalBlobs(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]gitrepo.File, map[oid.ID]lfspointer.Pointer, error) {
-	blobs := make([]oid.ID, len(files))
-	for index, file := range files {
-		blobs[index] = file.ID
-	}
-	isLocal := repo.Objects.FindPresent(blobs)
-	files = slices.DeleteFunc(slices.Clone(files), func(file gitrepo.File) bool { return !isLocal[file.ID] })
-	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, repo, files)
-	pointers := map[oid.ID]lfspointer.Pointer{}
-	for _, file := range pointerFiles {
-		pointers[file.ID] = file.Pointer
-	}
-	return files, pointers, err
 }
 
 // StorePathspecs writes paths to a file for the Git options --pathspec-from-file and --pathspec-file-nul, and returns its path.

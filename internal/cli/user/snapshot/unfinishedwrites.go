@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -12,9 +13,8 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// Git overwrites files long after it has checked them, leaves them missing or truncated if it stops, and
-// can exit with 0 after a failed write. So it never writes the working tree of a finished clone. It writes an empty
-// temporary tree and a copy of the index, and applyWrite renames the results into the working copy.
+// LockRetryInterval is the pause between attempts to take the lock of NewWriteLock.
+const LockRetryInterval = 20 * time.Millisecond
 
 // Entries of the Git directory.
 const (

@@ -30,12 +30,25 @@ func InstallHook(directory, program string) (isInstalled bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	body, hasHeader := strings.CutPrefix(string(content), hookHeader)
-	isOwnHook := hasHeader && !strings.Contains(strings.TrimSpace(body), "\n")
 	// The file behind a link may be versioned, or shared with other clones.
-	if _, linkError := os.Readlink(hookPath); linkError == nil || (len(content) > 0 && !isOwnHook) {
-		return strings.Contains(body, HookSubcommand), nil
+	if _, linkError := os.Readlink(hookPath); linkError == nil || (len(content) > 0 && !isOwnHook(string(content))) {
+		return strings.Contains(string(content), HookSubcommand), nil
 	}
 	script := hookHeader + `test -n "$` + SkipVariable + `" || ` + program + " " + HookSubcommand + " </dev/null || true\n"
 	return true, atomicfile.WriteFile(hookPath, []byte(script), 0o777)
+}
+
+func isOwnHook(content string) bool {
+	body, hasHeader := strings.CutPrefix(content, hookHeader)
+	return hasHeader && !strings.Contains(strings.TrimSpace(body), "\n")
+}
+
+// IsRedundantHook reports whether git-causal need not run the hook at hookPath: it is absent, or is that of InstallHook.
+// It also accepts a hook that only runs Git LFS, whose hooks other than pre-push just make lockable files read-only.
+// The commands turn that off.
+func IsRedundantHook(hookPath string) bool {
+	content, err := os.ReadFile(hookPath)
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	isLFSHook := len(lines) == 3 && strings.HasPrefix(lines[1], "command -v git-lfs ") && lines[2] == "git lfs "+filepath.Base(hookPath)+` "$@"`
+	return !MayExist(err) || isOwnHook(string(content)) || isLFSHook
 }

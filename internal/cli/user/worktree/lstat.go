@@ -32,9 +32,14 @@ func (w Worktree) FindNonDirectoryParent(filePath string) string {
 		if err != nil {
 			break // An access to filePath fails in the same way.
 		}
-		if info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0 {
+		if isFileOrLink(info) {
 			return filePath[:index]
 		}
 	}
 	return ""
+}
+
+// isFileOrLink is false for a directory, and for a junction of Windows.
+func isFileOrLink(info fs.FileInfo) bool {
+	return info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0
 }

@@ -1,4 +1,4 @@
-// Package worktree reads a working tree, its index and the lock cache of git-lfs, and starts no process.
+// Package worktree examines the files of a working tree, its hooks and the lock cache of git-lfs, and starts no process.
 package worktree
 
 import (
@@ -10,6 +10,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -29,7 +30,19 @@ type Worktree struct {
 	Root, GitDirectory string
 }
 
-// SnapshotIndex makes the current index the one that ListPreviousFiles reads.
+// ReadIndexSnapshot returns the index of the last SnapshotIndex. current is the worktree's index.
+func (w Worktree) ReadIndexSnapshot(current *gitindex.File) (*gitindex.Index, error) {
+	if IsSameFile(w.getStatePath("index"), w.getStatePath(snapshotName)) {
+		return current.Read()
+	}
+	snapshot, err := gitindex.NewFile(w.getStatePath(snapshotName)).Read()
+	if errors.Is(err, fs.ErrNotExist) { // Git has deleted the shared part of a split index.
+		return &gitindex.Index{}, nil
+	}
+	return snapshot, err
+}
+
+// SnapshotIndex makes the current index the one that ReadIndexSnapshot returns.
 func (w Worktree) SnapshotIndex() error {
 	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
 	if IsSameFile(indexPath, snapshotPath) {

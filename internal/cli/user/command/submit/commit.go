@@ -164,7 +164,7 @@ func stageSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter not
 			advice.NewRemedy("Update it", advice.Run("git submodule update --").WithPathspecs(stale...)),
 			"To submit its current commit on purpose, stage it with git add first.")
 	}
-	return checkout.StageFiles(ctx, repo, updated)
+	return checkout.StagePaths(ctx, repo, updated)
 }
 
 // refuseUnmatched refuses a mistyped argument, which would leave a file out of
