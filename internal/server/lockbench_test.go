@@ -47,6 +47,8 @@ func startLocalReplica(b *testing.B) *localReplica {
 		files[getAssetPath(index)] = "content"
 	}
 	revision := repository.Seed(files)
+	_, err := repository.NewClient("admin", "a").SetQuota(b.Context(), "alice", api.Quota{RequestsPerSecond: 1_000_000})
+	require.NoError(b, err)
 	require.NoError(b, cluster.Replicas[0].Stop())
 
 	settings, err := config.Load(cluster.Replicas[0].ConfigPath)

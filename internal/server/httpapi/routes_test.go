@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -39,7 +40,7 @@ func readDocumentedRoutes(t *testing.T) map[string]string {
 
 func TestTheReferenceListsEveryRouteWithItsAccess(t *testing.T) {
 	documented := readDocumentedRoutes(t)
-	for _, row := range new(Handler).listAPIRoutes() {
+	for _, row := range (&Handler{config: Config{Repo: &repo.Services{}}}).listAPIRoutes() {
 		// A pattern without a method only answers 404.
 		if strings.Contains(row.pattern, " ") && documented[row.pattern] != accessNames[row.access] {
 			t.Errorf("%s needs %q, and docs/api.md says %q", row.pattern, accessNames[row.access], documented[row.pattern])
