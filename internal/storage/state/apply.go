@@ -219,6 +219,7 @@ func newLockIndexWrite(held *write) *write {
 // addBareWrite is addWrite without the index of locks.
 func (r *applyRun) addBareWrite(added *write) {
 	r.store.getOpenOverlay().addWrite(added)
+	r.view.revision.memory.newest.grantingReplicas.noteKey(added.key)
 	r.event.addWrite(added)
 	r.store.stages.noteWrite(added)
 }

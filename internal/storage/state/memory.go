@@ -49,6 +49,8 @@ type residentMap struct {
 	items sync.Map // key -> *item
 	// deletionSequences has, for each table, the sequence of the last base that lost a record.
 	deletionSequences [tableResidentEnd]atomic.Uint64
+	// grantingReplicas also covers the overlays.
+	grantingReplicas grantingReplicas
 }
 
 func newMemoryIndex() memoryIndex {
@@ -98,6 +100,7 @@ func decodeIndexed(key string, stored item) (_ item, err error) {
 
 // loadStored adds a key from Pebble or a snapshot, if its table belongs in memory.
 func (m *memoryIndex) loadStored(key string, stored item) (err error) {
+	m.newest.grantingReplicas.noteKey(key)
 	if key[0] < tableResidentEnd {
 		if stored, err = decodeIndexed(key, stored); err == nil {
 			m.applyRow(row{key: key, item: stored}, 0)

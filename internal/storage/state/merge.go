@@ -63,8 +63,11 @@ func (s *Store) mergeOverlay(sealed *overlay, sealedMeta meta) error {
 	previous := *s.current.Load() // Only a merge or an installation replaces its base, and they never overlap.
 	previous.overlays, previous.meta = []*overlay{sealed}, sealedMeta
 	view := &View{revision: &previous}
-	memory, batch := previous.memory.clone(), s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2*maxOverlayBytes))
-	defer batch.Close()
+	if s.mergeBatch == nil {
+		s.mergeBatch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxOverlayBytes))
+	}
+	memory, batch := previous.memory.clone(), s.mergeBatch
+	defer batch.Reset()
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
 	for _, rows := range view.listRowsByTable(tableMeta, tableOutbox+1) {

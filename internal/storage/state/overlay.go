@@ -119,7 +119,8 @@ func compareWrites(left, right *write) int {
 // appendRange appends, in any order, the writes up to sequence whose keys are
 // in [start, end), which must lie within one table.
 func (o *overlay) appendRange(found []*write, start, end string, sequence uint64) []*write {
-	sorted, unsorted := o.tables[start[0]].listWrites()
+	known, newest := o.tables[start[0]].getSortedWrites()
+	sorted := known.writes
 	findKey := func(key string) int {
 		index, _ := slices.BinarySearchFunc(sorted, key, func(next *write, key string) int { return strings.Compare(next.key, key) })
 		return index
@@ -129,7 +130,7 @@ func (o *overlay) appendRange(found []*write, start, end string, sequence uint64
 			found = append(found, next)
 		}
 	}
-	for _, next := range unsorted {
+	for next := newest; next != known.newest; next = next.nextInTable {
 		if next.sequence <= sequence && start <= next.key && next.key < end {
 			found = append(found, next)
 		}
@@ -137,20 +138,27 @@ func (o *overlay) appendRange(found []*write, start, end string, sequence uint64
 	return found
 }
 
-// listWrites returns all writes of the table. Scans sort it, so that Apply does not have to.
-func (t *overlayTable) listWrites() (sorted, unsorted []*write) {
-	known := cmp.Or(t.sorted.Load(), &sortedWrites{})
-	newest := t.newest.Load()
+var noSortedWrites sortedWrites
+
+// getSortedWrites returns all writes of the table: those of known, and at most maxUnsortedCount
+// from newest back to known.newest. Scans sort the table, so that Apply does not have to.
+func (t *overlayTable) getSortedWrites() (known *sortedWrites, newest *write) {
+	known, newest = cmp.Or(t.sorted.Load(), &noSortedWrites), t.newest.Load()
+	unsortedCount := 0
+	for next := newest; next != known.newest; next = next.nextInTable {
+		unsortedCount++
+	}
+	if unsortedCount <= maxUnsortedCount {
+		return known, newest
+	}
+	unsorted := make([]*write, 0, unsortedCount)
 	for next := newest; next != known.newest; next = next.nextInTable {
 		unsorted = append(unsorted, next)
 	}
-	if len(unsorted) <= maxUnsortedCount {
-		return known.writes, unsorted
-	}
 	slices.SortFunc(unsorted, compareWrites)
-	sorted = mergeWrites(known.writes, unsorted)
-	t.sorted.Store(&sortedWrites{newest: newest, writes: sorted})
-	return sorted, nil
+	known = &sortedWrites{newest: newest, writes: mergeWrites(known.writes, unsorted)}
+	t.sorted.Store(known)
+	return known, newest
 }
 
 // mergeWrites merges two sorted lists. It compares only a few of many writes for each of few.

@@ -1,6 +1,12 @@
 package state
 
-import "iter"
+import (
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
 
 // LastRelease is rewritten whenever one of a user's locks ends. It outlives the
 // file's release marker, which the next holder's grant replaces.
@@ -40,14 +46,46 @@ func (r RepositoryKeys) LastGrant(user, replica string) Key[Marker] {
 
 // ScanLastGrants yields the version of user's LastGrant at each replica, including removed members, which can return.
 func (r RepositoryKeys) ScanLastGrants(view *View, user string) iter.Seq2[string, uint64] {
-	const replicaIndex = 3
-	start := r.epoch("grant", user).raw
 	return func(yield func(string, uint64) bool) {
-		for key, found := range view.scan(start, getPrefixEnd(start)) {
-			if !yield(splitKey(key, replicaIndex+1)[replicaIndex], found.version) {
+		for _, replica := range view.revision.memory.newest.grantingReplicas.listNames() {
+			if version := r.LastGrant(user, replica).GetVersion(view); version != 0 && !yield(replica, version) {
 				return
 			}
 		}
+	}
+}
+
+// grantingReplicas has the name of each replica in any LastGrant. Every event of every watch calls ScanLastGrants,
+// which thus takes a point read per replica and no scan. The zero value is empty.
+//
+// Invariant: a name is added before a view has its record, and is never removed.
+type grantingReplicas struct {
+	mutex sync.Mutex
+	names atomic.Pointer[[]string]
+}
+
+func (g *grantingReplicas) listNames() []string {
+	if names := g.names.Load(); names != nil {
+		return *names
+	}
+	return nil
+}
+
+// noteKey adds the replica of key, if that is a LastGrant.
+func (g *grantingReplicas) noteKey(key string) {
+	if key[0] != tableEpoch {
+		return
+	}
+	rest, isGrant := strings.CutPrefix(key[measureComponents(key, 1):], "grant\x00")
+	_, rest, _ = strings.Cut(rest, "\x00")
+	name, _, hasName := strings.Cut(rest, "\x00")
+	if !isGrant || !hasName || slices.Contains(g.listNames(), name) {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if names := g.listNames(); !slices.Contains(names, name) {
+		g.names.Store(new(append(slices.Clip(names), strings.Clone(name))))
 	}
 }
 

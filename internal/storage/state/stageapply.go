@@ -153,6 +153,7 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 			if hasUsage(built.key[0]) {
 				prepared.writes.usages.replaceRecord(built.key, versions.view.revision.findCountedRecord(built.key), built.decoded)
 			}
+			versions.view.revision.memory.newest.grantingReplicas.noteKey(built.key)
 			prepared.writes.addWrite(built)
 			if built.file != nil && built.file.Lock != nil {
 				prepared.writes.addWrite(newLockIndexWrite(built))

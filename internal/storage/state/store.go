@@ -106,6 +106,9 @@ type Store struct {
 	checkpoints  checkpoints
 	cache        readCache
 
+	// mergeBatch belongs to the running merge. Pebble's own pool would drop its buffer at each collection.
+	mergeBatch *pebble.Batch
+
 	listenersMutex sync.Mutex
 	listeners      []*func(*Event)
 

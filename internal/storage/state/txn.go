@@ -102,11 +102,21 @@ func (t *Txn) Untracked() Reader { return untrackedReader{t} }
 
 type untrackedReader struct{ *Txn }
 
+// load keeps a slot only for a file that exists, which a request reads several times and which is costly to decode.
+// A large push looks up millions of other keys once each.
 func (r untrackedReader) load(key string) item {
-	if isResident(key[0]) && r.stagedRecords == nil && r.findSlot(key) < 0 {
-		return r.view.load(key)
+	if index := r.findSlot(key); index >= 0 {
+		return r.read(index)
 	}
-	return r.read(r.getSlot(key))
+	if _, isStaged := r.stagedRecords[key]; isStaged {
+		return r.read(r.getSlot(key))
+	}
+	found := r.view.load(key)
+	if key[0] == tableFile && found.exists() {
+		index := r.getSlot(key)
+		r.slots[index].stored, r.slots[index].isLoaded = found, true
+	}
+	return found
 }
 
 // Try runs step, and discards its writes if it fails. Its reads stay in the
