@@ -23,11 +23,19 @@ func (p *Attempt) RefuseCopiedOriginals(objects *evaluation.History, newCommits 
 	if p.Options.IsImport {
 		return nil
 	}
+	var isNew map[oid.ID]bool
+	if len(p.Commands) > 1 {
+		isNew = collectCommitSet(newCommits)
+	}
 	for _, command := range p.Commands {
 		if command.New.IsZero() || !refname.IsBranch(command.Ref) {
 			continue
 		}
-		for _, original := range newCommits {
+		ownCommits, err := selectCommitsOf(objects, command.New, newCommits, isNew)
+		if err != nil {
+			return err
+		}
+		for _, original := range ownCommits {
 			copied, err := findCopyBesideOriginal(objects, command, original)
 			if err != nil {
 				return err
@@ -40,7 +48,7 @@ func (p *Attempt) RefuseCopiedOriginals(objects *evaluation.History, newCommits 
 				return explain.RefuseCopyWithOriginal(original.String(), copied.String(), repair)
 			}
 		}
-		if err := p.refuseDivergedCommits(objects, command, newCommits); err != nil {
+		if err := p.refuseDivergedCommits(objects, command, ownCommits); err != nil {
 			return err
 		}
 	}
@@ -74,10 +82,7 @@ func planCopyRepair(objects *evaluation.History, command gitproto.Command, newCo
 	if !base.IsZero() {
 		repair.Branch = state.GetBranchName(command.Ref)
 	}
-	isNew := make(map[oid.ID]bool, len(newCommits))
-	for _, commit := range newCommits {
-		isNew[commit] = true
-	}
+	isNew := collectCommitSet(newCommits)
 	var accepted []oid.ID
 	commits, err := objects.Git.ListCommits(objects.Context, []oid.ID{command.New}, func(commit oid.ID) (bool, error) {
 		if !base.IsZero() {
@@ -124,4 +129,21 @@ func findFastForwardBase(objects *evaluation.History, command gitproto.Command) 
 		return oid.Zero, err
 	}
 	return command.Old, nil
+}
+
+func collectCommitSet(commits []oid.ID) map[oid.ID]bool {
+	isMember := make(map[oid.ID]bool, len(commits))
+	for _, commit := range commits {
+		isMember[commit] = true
+	}
+	return isMember
+}
+
+// selectCommitsOf returns those of newCommits that tip has, so that a push of many branches is not checked for each
+// pair of a branch and a commit. isNew has newCommits, or is nil in a push of one ref.
+func selectCommitsOf(objects *evaluation.History, tip oid.ID, newCommits []oid.ID, isNew map[oid.ID]bool) ([]oid.ID, error) {
+	if isNew == nil {
+		return newCommits, nil
+	}
+	return objects.Git.ListCommits(objects.Context, []oid.ID{tip}, func(commit oid.ID) (bool, error) { return !isNew[commit], nil })
 }
