@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
 	"causal.example/causal/internal/storage/blobstore"
@@ -31,6 +32,8 @@ type servedTips struct {
 	lastServed map[string]oid.ID
 	// acknowledged has, by ref name, the commits of the latest pushes through this replica.
 	acknowledged map[string][]oid.ID
+	// searches maps a ref name to the channel that is closed when the running search for its complete tip ends.
+	searches sync.Map
 }
 
 func (t *servedTips) startTracking() {
@@ -147,14 +150,37 @@ func (s *RefServer) serveCompleteTip(ctx context.Context, repository *gitReposit
 		if lastServed.IsZero() || lastServed == servableTip || !repository.HasObject(lastServed) {
 			return servableTip, nil
 		}
-		candidates, err := listCandidateTips(repository.Reader, servableTip, lastServed, acknowledged)
-		if err != nil {
-			return oid.Zero, err
+		// Every fetch needs the same search when the majority is lost. Its result shortens that of the others.
+		ended := make(chan struct{})
+		if running, isRunning := repository.refs.served.searches.LoadOrStore(refName, ended); isRunning {
+			if err := waitForSearch(ctx, running.(chan struct{})); err != nil {
+				return oid.Zero, err
+			}
+			continue
 		}
-		tip, err := s.findNewestCompleteTip(ctx, repository, lastServed, candidates)
-		if err != nil || repository.refs.served.replaceServed(refName, lastServed, tip) {
+		tip, isReplaced, err := func() (oid.ID, bool, error) {
+			defer close(ended)
+			defer repository.refs.served.searches.Delete(refName)
+			candidates, err := listCandidateTips(repository.Reader, servableTip, lastServed, acknowledged)
+			if err != nil {
+				return oid.Zero, false, err
+			}
+			tip, err := s.findNewestCompleteTip(ctx, repository, lastServed, candidates)
+			return tip, err == nil && repository.refs.served.replaceServed(refName, lastServed, tip), err
+		}()
+		if err != nil || isReplaced {
 			return tip, err
 		}
+	}
+}
+
+func waitForSearch(ctx context.Context, ended <-chan struct{}) error {
+	defer budget.Pause(ctx)()
+	select {
+	case <-ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
