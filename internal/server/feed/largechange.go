@@ -13,6 +13,8 @@ const (
 	largeChangeFileCount = 2000
 	// largeChangeDuration is the time after which all files of a large change are in the history.
 	largeChangeDuration = 2 * time.Second
+	// largeChangeInterval replaces coalescingInterval while files are delayed, so that 20,000 take 200 ms.
+	largeChangeInterval = 20 * time.Millisecond
 )
 
 // largeChanges delays the files of large commands, so that later changes overtake them instead of
@@ -68,7 +70,7 @@ func (l *largeChanges) delayCommand(files []*state.VersionedFile, deadline time.
 func (l *largeChanges) appendDueFiles(selected []*state.VersionedFile, now time.Time) []*state.VersionedFile {
 	for index := range l.commands {
 		command := &l.commands[index]
-		batchCount := max(1, int(command.deadline.Sub(now)/coalescingInterval))
+		batchCount := max(1, int(command.deadline.Sub(now)/largeChangeInterval))
 		dueCount := min(len(command.files), max(largeChangeFileCount, len(command.files)/batchCount))
 		for _, file := range command.files[:dueCount] {
 			if newest := l.newestFiles[file.FileID]; newest != nil {

@@ -32,7 +32,7 @@ func TestSmallChangesOvertakeALargeOneWhichEndsByItsDeadline(t *testing.T) {
 	var delayed largeChanges
 	start, selectedCount := time.Now(), 0
 	changed := makeFiles(1, 0, fileCount)
-	for now, version := start, uint64(2); selectedCount < fileCount; now, version = now.Add(coalescingInterval), version+1 {
+	for now, version := start, uint64(2); selectedCount < fileCount; now, version = now.Add(largeChangeInterval), version+1 {
 		require.Less(t, now.Sub(start), largeChangeDuration)
 		release := makeFiles(version, fileCount, 1)
 		selected := delayed.selectBatchFiles(append(changed, release...), now)
@@ -56,7 +56,7 @@ func TestBatchesCoverTheirCursorAndNeverLowerAVersion(t *testing.T) {
 				count := []int{1, 50, 500, largeChangeFileCount + 1, 9000}[random.IntN(5)]
 				changed = append(changed, makeFiles(version, random.IntN(4000), count)...)
 			}
-			uncovered, now = append(uncovered, changed...), now.Add(coalescingInterval)
+			uncovered, now = append(uncovered, changed...), now.Add(largeChangeInterval)
 			previous := maps.Clone(published)
 			for _, file := range delayed.selectBatchFiles(changed, now) {
 				if file.Version <= previous[file.FileID] {

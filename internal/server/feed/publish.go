@@ -39,13 +39,17 @@ func (t *topic) wakeWatchers() {
 func (f *Feed) runPublisher(ctx context.Context) {
 	var delayed largeChanges
 	for len(delayed.commands) > 0 || f.changes.waitForChanges(ctx) {
-		deadline := time.Now().Add(coalescingInterval)
+		startTime := time.Now()
+		deadline := startTime.Add(coalescingInterval)
 		if f.changes.takeGap() {
 			delayed = largeChanges{}
 			f.restartHistory()
 			f.wakeTopics(deadline, func(filter) bool { return true })
 		} else if newest := f.publishBatch(&delayed); newest != nil {
 			f.wakeTopics(deadline, func(selection filter) bool { return len(newest.selectFiles(selection)) > 0 })
+		}
+		if len(delayed.commands) > 0 {
+			deadline = startTime.Add(largeChangeInterval)
 		}
 		if !timing.Sleep(ctx, time.Until(deadline)) {
 			return

@@ -22,7 +22,7 @@ const (
 	cursorInterval = maxHistoryAge / 2
 	// maxMergedFileCount is the backlog up to which a watcher gets an event of
 	// its own. A larger one is sent as shared events, one per batch.
-	maxMergedFileCount = 1000
+	maxMergedFileCount = 100
 )
 
 // Sink is the connection of a stream.
