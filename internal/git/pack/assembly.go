@@ -7,9 +7,9 @@ import (
 	"crypto/sha1"
 	"io"
 	"slices"
-	"sync"
 	"unsafe"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -74,7 +74,7 @@ func (a *Assembly) Add(batch *Batch, index, basePosition int) (position int) {
 func (a *Assembly) Grow(entryCount int) { a.entries = slices.Grow(a.entries, entryCount) }
 
 // assemblyBuffers join entries, so that hashing and writing take few calls.
-var assemblyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, ioBufferSize) }}
+var assemblyBuffers = freelist.New(func() *bufio.Writer { return bufio.NewWriterSize(nil, ioBufferSize) })
 
 // Write writes the pack.
 func (a *Assembly) Write(output io.Writer) error {
@@ -108,7 +108,7 @@ func (a *Assembly) WriteAfter(base io.ReaderAt, baseLength int64, output io.Writ
 // writePack calls writeLeading for the leadingCount entries that precede those of a.
 func (a *Assembly) writePack(output io.Writer, leadingCount int, writeLeading func(io.Writer) error) error {
 	hasher := sha1.New()
-	content := assemblyBuffers.Get().(*bufio.Writer)
+	content := assemblyBuffers.Get()
 	content.Reset(io.MultiWriter(output, hasher))
 	defer assemblyBuffers.Put(content)
 	defer content.Reset(nil)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/zlib"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -170,10 +171,10 @@ func appendDistance(data []byte, distance int64) []byte {
 	return append(data, encoded[index:]...)
 }
 
-var deflaters = sync.Pool{New: func() any {
+var deflaters = freelist.New(func() *zlib.Writer {
 	deflater, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // It fails only for an invalid level.
 	return deflater
-}}
+})
 
 // appendZlibStream appends content, compressed unless it is short.
 func appendZlibStream(data, content []byte) []byte {
@@ -183,7 +184,7 @@ func appendZlibStream(data, content []byte) []byte {
 		data = binary.LittleEndian.AppendUint16(data, ^uint16(len(content)))
 		return binary.BigEndian.AppendUint32(append(data, content...), adler32.Checksum(content))
 	}
-	deflater, output := deflaters.Get().(*zlib.Writer), bytes.NewBuffer(data)
+	deflater, output := deflaters.Get(), bytes.NewBuffer(data)
 	deflater.Reset(output)
 	_, _ = deflater.Write(content) // Writes to a bytes.Buffer never fail.
 	_ = deflater.Close()

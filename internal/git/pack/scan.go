@@ -9,8 +9,8 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -91,9 +91,9 @@ type scanner struct {
 	chunk    []byte
 }
 
-var scanners = sync.Pool{New: func() any {
+var scanners = freelist.New(func() *scanner {
 	return &scanner{buffered: bufio.NewReaderSize(nil, ioBufferSize), chunk: make([]byte, ioBufferSize)}
-}}
+})
 
 // Scan reads one pack from stream, checks its framing and its checksum, and
 // hashes the objects that are not deltas. An empty stream is an empty pack.
@@ -111,7 +111,7 @@ func ScanAccepted(ctx context.Context, stream io.Reader, pathStem string) (*Rece
 
 // scanEntries returns the length of the pack that source yields.
 func (r *Received) scanEntries(source *spool) (int64, error) {
-	scanner := scanners.Get().(*scanner)
+	scanner := scanners.Get()
 	scanner.spool = source
 	scanner.buffered.Reset(source)
 	r.refChildren = make(map[oid.ID]entryNumber)

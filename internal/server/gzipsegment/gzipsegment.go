@@ -13,9 +13,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"sync"
 
 	"github.com/klauspost/compress/flate"
+
+	"causal.example/causal/internal/freelist"
 )
 
 const (
@@ -27,11 +28,17 @@ const (
 
 var fastCompressors, tightCompressors = newCompressorPool(2), newCompressorPool(6)
 
-func newCompressorPool(level int) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		compressor, _ := flate.NewWriter(nil, level) // Only an invalid level fails.
-		return compressor
-	}}
+// compressor has a scratch buffer, so that a segment takes one allocation of its exact size.
+type compressor struct {
+	*flate.Writer
+	blocks bytes.Buffer
+}
+
+func newCompressorPool(level int) *freelist.List[*compressor] {
+	return freelist.New(func() *compressor {
+		writer, _ := flate.NewWriter(nil, level) // Only an invalid level fails.
+		return &compressor{Writer: writer}
+	})
 }
 
 // Segment is immutable compressed text.
@@ -50,15 +57,17 @@ func Compress(text []byte) *Segment { return compressWith(fastCompressors, text)
 // CompressTightly takes twice as long as Compress, and finds more of the repetitions in a long text.
 func CompressTightly(text []byte) *Segment { return compressWith(tightCompressors, text) }
 
-func compressWith(compressors *sync.Pool, text []byte) *Segment {
-	var blocks bytes.Buffer
-	compressor := compressors.Get().(*flate.Writer)
-	defer compressors.Put(compressor)
-	compressor.Reset(&blocks)
+func compressWith(compressors *freelist.List[*compressor], text []byte) *Segment {
+	scratch := compressors.Get()
+	defer compressors.Put(scratch)
+	scratch.blocks.Reset()
+	scratch.Reset(&scratch.blocks)
 	// Writes to a bytes.Buffer cannot fail.
-	_, _ = compressor.Write(text)
-	_ = compressor.Flush()
-	return &Segment{blocks: blocks.Bytes(), textSize: len(text), checksum: crc32.ChecksumIEEE(text), shift: computeShift(len(text))}
+	_, _ = scratch.Write(text)
+	_ = scratch.Flush()
+	return &Segment{
+		blocks: bytes.Clone(scratch.blocks.Bytes()), textSize: len(text), checksum: crc32.ChecksumIEEE(text), shift: computeShift(len(text)),
+	}
 }
 
 // Writer writes one gzip stream.

@@ -6,13 +6,14 @@ import (
 	"io"
 	"sync"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/server/gzipsegment"
 )
 
 // listBufferSize is the number of bytes of a long list per system call.
 const listBufferSize = 64 << 10
 
-var listBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, listBufferSize) }}
+var listBuffers = freelist.New(func() *bufio.Writer { return bufio.NewWriterSize(nil, listBufferSize) })
 
 // fragment is a part of a long reply, encoded when it is written.
 type fragment struct {
@@ -68,7 +69,7 @@ type fragmentWriter struct {
 func newFragmentWriter(call *exchange, isLong bool, encoding *gate) *fragmentWriter {
 	writer := &fragmentWriter{ctx: call.ctx, destination: call}
 	if isLong {
-		writer.encoding, writer.buffer = encoding, listBuffers.Get().(*bufio.Writer)
+		writer.encoding, writer.buffer = encoding, listBuffers.Get()
 		writer.buffer.Reset(call)
 		writer.destination = writer.buffer
 		if call.negotiateGzip() {

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"sync"
 
 	"github.com/klauspost/compress/gzip"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/storage/gitstore"
@@ -19,7 +19,7 @@ import (
 
 const staleFetchMessage = "This office's replica cannot reach a majority of the replicas, so this fetch may lack other offices' pushes."
 
-var packBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkSize) }}
+var packBuffers = freelist.New(func() *bufio.Writer { return bufio.NewWriterSize(nil, writeChunkSize) })
 
 func (e *exchange) isGitVersion2() bool {
 	return gitproto.IsVersion2(e.request.Header.Get("Git-Protocol"))
@@ -212,7 +212,7 @@ func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *git
 // sendPack writes header and then the rest of a reply, in few system calls. It closes pack.
 func sendPack(header []byte, pack *gitstore.FetchPack, output io.Writer) error {
 	defer pack.Close()
-	buffer := packBuffers.Get().(*bufio.Writer)
+	buffer := packBuffers.Get()
 	buffer.Reset(output)
 	defer packBuffers.Put(buffer)
 	defer buffer.Reset(nil)

@@ -13,6 +13,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/server/lockjson"
 )
 
@@ -34,10 +35,10 @@ const (
 
 var (
 	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	gzipWriters = sync.Pool{New: func() any {
+	gzipWriters = freelist.New(func() *gzip.Writer {
 		writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // Only an invalid level fails.
 		return writer
-	}}
+	})
 )
 
 func acquireBuffer() *bytes.Buffer { return buffers.Get().(*bytes.Buffer) }
@@ -193,9 +194,10 @@ func (e *exchange) writeJSON(status int, reply any) error {
 }
 
 func writeGzip(destination io.Writer, text []byte) error {
-	compressor := gzipWriters.Get().(*gzip.Writer)
+	compressor := gzipWriters.Get()
 	defer gzipWriters.Put(compressor)
 	compressor.Reset(destination)
+	defer compressor.Reset(nil)
 	if _, err := compressor.Write(text); err != nil {
 		return err
 	}

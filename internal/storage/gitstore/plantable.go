@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -28,14 +28,14 @@ type planTable struct {
 }
 
 var (
-	planTables = sync.Pool{New: func() any { return new(planTable) }}
+	planTables = freelist.New(func() *planTable { return new(planTable) })
 	// planTableMultiplier is secret, so that nobody can choose IDs that share a slot.
 	planTableMultiplier = rand.Uint64() | 1
 )
 
 // newPlanTable returns an empty table that the caller must release.
 func newPlanTable(expectedCount int) *planTable {
-	table := planTables.Get().(*planTable)
+	table := planTables.Get()
 	table.objects = table.objects[:0]
 	table.rebuildSlots(expectedCount)
 	return table
