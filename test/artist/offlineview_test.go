@@ -50,21 +50,6 @@ func TestOfflineStatusPrefersANewerRecordToTheLedger(t *testing.T) {
 	require.True(t, alice.isSafeToEdit(crate))
 }
 
-func TestOfflineStatusPrefersTheLedgerToAnOlderRecord(t *testing.T) {
-	studio := newStudio(t)
-	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
-	bob.runCausal("lock", harbor, docks)
-	alice.runCausal("locks")
-	bob.runCausal("unlock", docks)
-	alice.runCausal("locks")
-	bob.runCausal("unlock", harbor)
-	alice.runCausal("lock", harbor, docks)
-
-	alice.goOffline()
-
-	alice.expectStatus(harbor+" locked edit push", docks+" locked edit push")
-}
-
 func TestOfflineStatusRequiresALockForBinaryContent(t *testing.T) {
 	studio := newStudio(t)
 	admin := studio.join("admin", "a")

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -239,7 +238,7 @@ func AssessWith(
 	}
 	reports := make([]FileReport, len(assessed))
 	for index, file := range assessed {
-		reports[index] = assessFile(server, file)
+		reports[index] = decideReport(file, lockset.GetHolder(server, file.status.Lock))
 		reports[index].IsDeleted = isDeleted(repo, file)
 		reportWindowsName(file, &reports[index])
 		if err := reportUnresolved(ctx, repo, file, &reports[index]); err != nil {
@@ -247,56 +246,6 @@ func AssessWith(
 		}
 	}
 	return reports, nil
-}
-
-func assessFile(server *connection.Connection, file AssessedFile) FileReport {
-	status := file.status
-	report := FileReport{Path: file.Path, Change: file.Change, Lock: status.Lock, HasStaleCommit: file.hasStaleCommit}
-	if status.IsMergeable {
-		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateMergeable, true, true
-		return report
-	}
-	if file.lacksHead {
-		report.MissingLink = status.Head
-	} else if status.IsBaseBehind && status.Head.IsUnlanded {
-		report.TakenLink = status.Head
-	}
-	if file.isEdited && !file.lacksHead && file.refusal == nil {
-		report.retractedLinks = status.RetractedLinks
-	}
-	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.Change != changeset.ChangeUncommitted)
-	isBehind := status.IsBaseBehind || status.IsBranchBehind || status.IsGroupBehind
-	command := advice.Run("git causal lock").WithFlag("--sync", isBehind)
-	switch isOwn := lockset.IsOwnLock(server, status.Lock); {
-	case file.lacksHead && file.isEdited:
-		report.State, report.NeedsRescue, command = StateConflict, true, advice.Run("git causal rescue")
-	case file.refusal != nil:
-		report.State, report.MissingLink = StateConflict, file.refusal.MissingLink
-		report.Problem, _, _ = strings.Cut(file.refusal.Message, "\n")
-		report.DiscardsEdit = file.refusal.Code == api.CodeDiscardsEdit
-		if report.MissingLink != nil {
-			report.NextCommand = advice.Run("git causal merge")
-		}
-		return report
-	case lockset.IsHeldElsewhere(server, status.Lock):
-		report.State, command = StateElsewhere, advice.Run("git causal lock --move").WithFlag("--sync", isBehind)
-	case status.Lock != nil && !isOwn:
-		report.State, command = StateHeld, advice.Run("git causal lock --wait")
-	case file.lacksHead:
-		report.State = StateBehind
-	case isOwn:
-		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateLocked, true, true
-	case file.isNew:
-		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateNew, true, true
-	case file.Change != changeset.ChangeNone && !file.isEdited:
-		report.State = StateCarried
-	default:
-		report.State = StateUnlocked
-	}
-	if !report.IsSafeToEdit {
-		report.NextCommand = command.With("", file.Path)
-	}
-	return report
 }
 
 // isDeleted reports a file that the base revision has and that its local change removes.

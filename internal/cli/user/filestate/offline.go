@@ -73,28 +73,7 @@ func (c *Checker) ReadLocalView(ctx context.Context, scope string) (LocalView, e
 		return LocalView{}, err
 	}
 	view, err := c.store.ReadView(scope)
-	result := LocalView{View: view, Scope: scope, Locks: map[filekey.Key]api.Lock{}}
-	// Most commands update only the ledger, and a watcher updates only the view.
-	isViewNewer := !ledger.LastGrantAt.IsZero() && view.UpdatedAt.After(ledger.LastGrantAt)
-	for _, lock := range ledger.Held {
-		if key := filekey.FromPath(lock.Path); lock.Scope == scope && !isLockSuperseded(lock, view.Records[key], isViewNewer) {
-			result.Locks[key] = lock
-		}
-	}
-	for key, record := range view.Records {
-		if _, isOwn := result.Locks[key]; record.State == api.StateHeld && record.Owner != c.server.Credentials.GetAccountName() && !isOwn {
-			result.Locks[key] = ConvertRecord(record)
-		}
-	}
-	return result, err
-}
-
-// isLockSuperseded reports whether record shows that lock has ended. isViewNewer means that record was current after the grant.
-func isLockSuperseded(lock api.Lock, record api.Record, isViewNewer bool) bool {
-	if record.LockID == lock.ID {
-		return record.State == api.StateReleased
-	}
-	return record.LockID != "" && (isViewNewer || record.LockedAt.After(lock.LockedAt))
+	return LocalView{View: view, Scope: scope, Locks: mergeLocks(scope, c.server.Credentials.GetAccountName(), ledger, view)}, err
 }
 
 // ConvertRecord returns the lock that record has.

@@ -83,3 +83,27 @@ func IsConnectedBranch(ctx context.Context, repo *gitrepo.Repository, name, tip 
 	}
 	return history.HasExclusiveCommits(ctx, repo, name, tip)
 }
+
+// Holder says whose a lock is, as this working copy sees it.
+type Holder int
+
+// Values of Holder.
+const (
+	HolderNone Holder = iota
+	HolderThisWorkingCopy
+	HolderOtherWorkingCopy
+	HolderOtherUser
+)
+
+// GetHolder classifies lock, which may be nil.
+func GetHolder(server *connection.Connection, lock *api.Lock) Holder {
+	switch {
+	case lock == nil:
+		return HolderNone
+	case IsOwnLock(server, lock):
+		return HolderThisWorkingCopy
+	case IsUsersLock(server, lock):
+		return HolderOtherWorkingCopy
+	}
+	return HolderOtherUser
+}
