@@ -130,7 +130,7 @@ type Member struct {
 	Name string `json:"name"`
 	// Address is the HOST:PORT of the replica's peer listener.
 	Address string `json:"address"`
-	// Role is "voter" or "reader".
+	// Role is "voter", "reader" or "cache".
 	Role string `json:"role"`
 }
 

@@ -179,6 +179,15 @@ func (w sampleWriter) writeObjects(statistics objectsync.Statistics) {
 	w.writeCounter("causal_lfs_uploaded_bytes_total", "LFS bytes that clients uploaded to this replica.", statistics.UploadedBytes)
 	w.writeCounter("causal_lfs_repaired_bytes_total", "LFS bytes that this replica fetched because it lacked them.", statistics.RepairedBytes)
 	w.writeGauge("causal_lfs_is_incomplete", "1 while this replica lacks an LFS object that it failed to fetch.", encodeBool(statistics.IsLFSIncomplete))
+	backlog := statistics.Backlog
+	w.writeGauge("causal_lfs_backlog_objects", "Recorded LFS objects that this replica has yet to fetch.", float64(backlog.ObjectCount))
+	w.writeGauge("causal_lfs_backlog_bytes", "Bytes of those objects.", float64(backlog.ByteCount))
+	w.writeGauge("causal_lfs_backlog_seconds", "Time to fetch them at the recent rate; +Inf without progress.", backlog.EstimateSeconds())
+	if cache := statistics.Cache; cache.Capacity > 0 {
+		w.writeGauge("causal_lfs_cache_bytes", "Bytes in this cache replica's LFS directory.", float64(cache.StoredBytes))
+		w.writeGauge("causal_lfs_cache_capacity_bytes", "The setting cache_size.", float64(cache.Capacity))
+		w.writeCounter("causal_lfs_cache_evicted_bytes_total", "LFS bytes that this cache replica has evicted.", cache.EvictedBytes)
+	}
 	w.writeCounter("causal_objects_corrupt_total", "LFS objects and Git packs that failed a scrub.", statistics.CorruptCount)
 	w.writeCounter("causal_objects_failed_jobs_total", "Failed runs of object repair, scrubbing and garbage collection.", statistics.FailedJobCount)
 }

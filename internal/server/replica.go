@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/server/provision"
 	"causal.example/causal/internal/server/recovery"
 	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/storage/blobcache"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/datadir"
 	"causal.example/causal/internal/storage/diskfault"
@@ -75,7 +76,8 @@ func runReplica(ctx context.Context, settings *config.Config, directory *datadir
 		}
 	}()
 	for _, start := range []func() error{
-		r.openState, r.openObjectStores, r.listenToPeers, r.joinCluster, r.startServices, r.startStoreProbes, r.watchFullDisk, r.listenToClients,
+		r.openState, r.openObjectStores, r.listenToPeers, r.joinCluster, r.watchRole, r.startServices,
+		r.startStoreProbes, r.watchFullDisk, r.listenToClients,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -130,6 +132,11 @@ func (r *replica) openObjectStores() (err error) {
 	if err != nil {
 		return err
 	}
+	if directory, isDirectory := r.lfs.(*blobstore.Directory); isDirectory && r.settings.CacheSize != 0 {
+		if r.lfs, err = blobcache.Open(context.Background(), directory, "cache-"+r.settings.Name, int64(r.settings.CacheSize)); err != nil {
+			return err
+		}
+	}
 	// Any other failure may be an outage of the bucket, during which a replica must start.
 	ctx, cancel := context.WithTimeout(context.Background(), storeCheckTimeout)
 	defer cancel()
@@ -179,13 +186,14 @@ func (r *replica) joinCluster() (err error) {
 		previousLFS = nil
 	}
 	objectDirectories := []string{r.directory.GetPath(datadir.PartGit)}
-	if r.settings.S3 == nil {
+	if r.settings.S3 == nil && r.settings.CacheSize == 0 {
 		objectDirectories = append(objectDirectories, r.directory.GetPath(datadir.PartLFS))
 	}
 	r.objects, err = objectsync.New(objectsync.Config{
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
 		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
 		PreviousLFS: previousLFS, ObjectDirectories: objectDirectories, UploadQuota: int64(r.settings.UploadQuota),
+		ScrubPeriod: time.Duration(r.settings.ScrubPeriodDays) * 24 * time.Hour,
 	})
 	if err != nil {
 		return err

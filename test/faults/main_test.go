@@ -51,7 +51,13 @@ func TestMain(m *testing.M) {
 }
 
 // runFaults starts three voters and a read replica, runs the load during inject, and checks the history.
-func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (report *checker.Report) {
+func runFaults(t *testing.T, options faults.Options, inject func(*injector)) *checker.Report {
+	t.Helper()
+	return runFaultsOn(t, testcluster.Options{ReaderCount: 1}, options, inject)
+}
+
+// runFaultsOn is runFaults whose fourth replica is the one that clusterOptions describe.
+func runFaultsOn(t *testing.T, clusterOptions testcluster.Options, options faults.Options, inject func(*injector)) (report *checker.Report) {
 	t.Helper()
 	directory := t.TempDir()
 	if *keepFlag != "" {
@@ -61,12 +67,16 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	}
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
 	require.NoError(t, err)
-	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips, Router: router}
+	clusterOptions.Directory, clusterOptions.ProxyAllLinks, clusterOptions.RoundTrips, clusterOptions.Router = directory, true, roundTrips, router
 	disks := testcluster.DiskFaults{Directory: t.TempDir()}
 	clusterOptions.GetEnvironment = disks.GetEnvironment
 	if *s3Flag {
 		server := s3test.Start(t)
-		clusterOptions.EditConfig = func(settings *config.Config) { settings.S3 = new(server.NewConfig("office-" + settings.Name)) }
+		clusterOptions.EditConfig = func(settings *config.Config) {
+			if settings.CacheSize == 0 {
+				settings.S3 = new(server.NewConfig("office-" + settings.Name))
+			}
+		}
 	}
 	cluster := testcluster.Start(t, clusterOptions)
 	applyLinkOptions(t, cluster)

@@ -122,6 +122,9 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func listRestoredVoters(settings *config.Config, memberTexts []string) (members []consensus.Member, err error) {
+	if settings.CacheSize != 0 {
+		return nil, fmt.Errorf("replica %s is a cache replica: restore with the configuration of a voter", settings.Name)
+	}
 	if len(memberTexts) == 0 {
 		for _, seed := range settings.Peer.GetSeeds() {
 			memberTexts = append(memberTexts, seed.Name+"="+seed.HostPort)

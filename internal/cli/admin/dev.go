@@ -52,6 +52,9 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.VoterCount, "replicas", devcluster.DefaultVoterCount, "`COUNT` of voting replicas")
 	flags.IntVar(&options.ReaderCount, "read-replicas", 0, "`COUNT` of additional non-voting replicas")
+	flags.IntVar(&options.CacheCount, "cache-replicas", 0, "`COUNT` of additional non-voting replicas that keep only recently used LFS objects")
+	options.CacheSize = devcluster.DefaultCacheSize
+	flags.Var(&options.CacheSize, "cache-size", "`SIZE` of each cache replica's LFS directory")
 	flags.StringVar(&options.Directory, "data-dir", ".causal-dev", "`DIR` for data, configuration and logs; an existing cluster there restarts, and edits of its configuration are overwritten")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultHTTPPort, fmt.Sprintf("first `PORT` of %d on loopback; 0 selects a free range", devcluster.PortCount))
 	flags.BoolVar(&options.RequiresBase, requireBaseFlag, true, "in a new cluster, "+requireBaseUsage)

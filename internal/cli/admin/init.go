@@ -20,6 +20,8 @@ import (
 type replicaTemplate struct {
 	dataDirectory string
 	http          config.HTTP
+	// cacheSize is 0 except for a cache replica.
+	cacheSize config.ByteSize
 }
 
 func (t *replicaTemplate) addFlags(command *cobra.Command) {
@@ -38,6 +40,7 @@ func (t *replicaTemplate) buildConfig(member consensus.Member, members []consens
 	settings := config.NewDefault()
 	settings.Name, settings.DataDirectory, settings.HTTP, settings.Peer.Listen = member.Name, t.dataDirectory, t.http, member.Address
 	settings.HTTP.PublicURL = strings.ReplaceAll(t.http.PublicURL, "{name}", member.Name)
+	settings.CacheSize = t.cacheSize
 	settings.Peer.Seeds = make(map[string]string)
 	for _, seed := range members {
 		settings.Peer.Seeds[seed.Name] = seed.Address

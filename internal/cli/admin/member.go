@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"strconv"
 	"time"
 
@@ -29,8 +30,13 @@ func newMemberAddCommand(remote *connection) *cobra.Command {
 	command := remote.newCommand("add DIR NAME=HOST:PORT",
 		"Add a replica, and write its files to DIR/NAME; DIR is from \"causald init\"",
 		func(command *cobra.Command, server *client.Client, arguments []string) error {
+			if command.Flags().Changed("cache-size") && template.cacheSize == 0 {
+				return errors.New("--cache-size is 0, expected at least 1MiB")
+			}
 			role := consensus.RoleVoter
-			if isReader {
+			if template.cacheSize != 0 {
+				role = consensus.RoleCache
+			} else if isReader {
 				role = consensus.RoleReader
 			}
 			member, err := parseMember(arguments[1], role)
@@ -41,6 +47,7 @@ func newMemberAddCommand(remote *connection) *cobra.Command {
 		})
 	template.addFlags(command)
 	command.Flags().BoolVar(&isReader, "read-replica", false, "add a replica that takes any request but never votes")
+	command.Flags().Var(&template.cacheSize, "cache-size", "add a read replica that keeps only the most recently used LFS objects, up to this `SIZE`, such as 2TB")
 	return command
 }
 

@@ -27,7 +27,8 @@ const (
 	DefaultHTTPPort = 7400
 	DefaultPeerPort = 7410
 	// DefaultUploadQuota admits the largest LFS object.
-	DefaultUploadQuota = blobstore.MaxObjectSize
+	DefaultUploadQuota     = blobstore.MaxObjectSize
+	DefaultScrubPeriodDays = 30
 )
 
 // Config is the configuration of one replica.
@@ -37,6 +38,8 @@ type Config struct {
 	RuntimeDirectory string   `toml:"runtime_dir,omitempty" comment:"Holds the log's write count. It must outlast the process, and be outside the volume of data_dir."`
 	MemoryLimit      ByteSize `toml:"memory_limit,omitempty" comment:"Soft limit of the process. It also sizes the caches."`
 	UploadQuota      ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
+	CacheSize        ByteSize `toml:"cache_size,omitempty" comment:"Capacity of a cache replica's LFS directory. Any other replica refuses it."`
+	ScrubPeriodDays  uint16   `toml:"scrub_period_days" comment:"A scrub reads fast enough to hash every LFS object within this time."`
 
 	Log  Log  `toml:"log"`
 	HTTP HTTP `toml:"http"`
@@ -87,13 +90,23 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// String implements pflag.Value.
+func (s ByteSize) String() string { return humanize.IBytes(uint64(s)) }
+
+// Set implements pflag.Value.
+func (s *ByteSize) Set(text string) error { return s.UnmarshalText([]byte(text)) }
+
+// Type implements pflag.Value.
+func (s ByteSize) Type() string { return "size" }
+
 // NewDefault returns the settings that apply where a file has none.
 func NewDefault() *Config {
 	return &Config{
-		DataDirectory: "data",
-		UploadQuota:   DefaultUploadQuota,
-		Log:           Log{Level: slog.LevelInfo, Format: "text"},
-		HTTP:          HTTP{Listen: fmt.Sprintf("127.0.0.1:%d", DefaultHTTPPort)},
+		DataDirectory:   "data",
+		UploadQuota:     DefaultUploadQuota,
+		ScrubPeriodDays: DefaultScrubPeriodDays,
+		Log:             Log{Level: slog.LevelInfo, Format: "text"},
+		HTTP:            HTTP{Listen: fmt.Sprintf("127.0.0.1:%d", DefaultHTTPPort)},
 		Peer: Peer{
 			Listen:          fmt.Sprintf("127.0.0.1:%d", DefaultPeerPort),
 			AuthorityFile:   "authority.crt",
@@ -120,6 +133,15 @@ func (c *Config) Validate() error {
 	}
 	if c.UploadQuota < 1<<20 || c.UploadQuota > math.MaxInt64 {
 		problems = append(problems, fmt.Errorf("upload_quota of %d bytes is not between 1MiB and 8EiB", c.UploadQuota))
+	}
+	if c.CacheSize != 0 && (c.CacheSize < 1<<20 || c.CacheSize > math.MaxInt64) {
+		problems = append(problems, fmt.Errorf("cache_size of %d bytes is not between 1MiB and 8EiB", c.CacheSize))
+	}
+	if c.CacheSize != 0 && c.S3 != nil {
+		problems = append(problems, errors.New("cache_size and [s3] exclude each other: a cache replica deletes objects, so its store is a private directory"))
+	}
+	if c.ScrubPeriodDays == 0 {
+		problems = append(problems, errors.New("scrub_period_days is 0, expected at least 1"))
 	}
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		problems = append(problems, fmt.Errorf("log.format %q is neither text nor json", c.Log.Format))

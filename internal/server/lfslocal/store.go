@@ -29,6 +29,8 @@ type Config struct {
 	// Name is this replica's name.
 	Name  string
 	Blobs blobstore.Store
+	// IsCache means that Blobs may drop any object at any time.
+	IsCache bool
 	// Previous is the directory that held the LFS objects before Blobs became a bucket, or nil. It is only read.
 	Previous    blobstore.Store
 	Records     *lfsrecord.Reader
@@ -47,8 +49,9 @@ type Store struct {
 	// TrashMutex is held by a garbage collection, which uses the trash.
 	TrashMutex sync.Mutex
 
-	name string
-	// blobs is Config.Blobs behind damageFilter and mountGuard.
+	name    string
+	isCache bool
+	// blobs is Config.Blobs behind damageFilter, mountGuard and spoolIndex.
 	blobs            blobstore.Store
 	previous         blobstore.Store
 	damageFilter     *damageFilter
@@ -61,17 +64,19 @@ type Store struct {
 	reportCorruption func(repository string, object blobstore.Object)
 
 	transfers    sync.Map // lfsrecord.Key -> chan struct{}, closed when the transfer ends
+	spools       *spoolIndex
 	copySyncSlot *semaphore.Weighted
 }
 
 // NewStore returns the store, and notes whether it has replaced another.
 func NewStore(ctx context.Context, config Config) *Store {
 	s := &Store{
-		name: config.Name, previous: config.Previous, damageFilter: &damageFilter{Store: config.Blobs}, records: config.Records,
+		name: config.Name, isCache: config.IsCache, previous: config.Previous, damageFilter: &damageFilter{Store: config.Blobs}, records: config.Records,
 		stores: config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
 		awaitPending: config.AwaitPending, reportCorruption: config.ReportCorruption, copySyncSlot: semaphore.NewWeighted(1),
 	}
-	s.blobs = mountGuard{Store: s.damageFilter, local: s}
+	s.spools = &spoolIndex{Store: mountGuard{Store: s.damageFilter, local: s}}
+	s.blobs = s.spools
 	s.recordStoreLocation(ctx)
 	return s
 }
@@ -79,6 +84,9 @@ func NewStore(ctx context.Context, config Config) *Store {
 // GetBlobs returns the store through which every other package reads and writes. It hides damaged copies, and
 // refuses writes to a mount point without its volume.
 func (s *Store) GetBlobs() blobstore.Store { return s.blobs }
+
+// IsCache reports whether this is the store of a cache replica, which need not have any object.
+func (s *Store) IsCache() bool { return s.isCache }
 
 // StatLocalLFS returns the size of each object in the local store, or
 // UnknownSize if it is absent or has another size than the one asked for.
@@ -142,8 +150,11 @@ func (s *Store) OpenLocalLFS(ctx context.Context, repository string, id blobstor
 }
 
 // ScanAbsentLFS merges the records with the store's listing, both in id order,
-// and calls visit with batches of the objects that the listing lacks.
+// and calls visit with batches of the objects that the listing lacks. A cache lacks none, since it needs none.
 func (s *Store) ScanAbsentLFS(ctx context.Context, repository string, visit func([]blobstore.Object) error) error {
+	if s.isCache {
+		return nil
+	}
 	next, stop := iter.Pull2(s.blobs.List(ctx, repository))
 	defer stop()
 	var stored blobstore.Info
@@ -168,7 +179,7 @@ func (s *Store) ScanAbsentLFS(ctx context.Context, repository string, visit func
 	return nil
 }
 
-// ErrNoSource is the result of fetchObject for an object that it has nowhere to copy from.
+// ErrNoSource is the result of a fetch that has nowhere to copy from.
 var ErrNoSource = errors.New("the LFS object has no known copy")
 
 // RestoreLocalCopy puts an object into the local store without a peer, or returns ErrNoSource.
@@ -194,17 +205,4 @@ func (s *Store) copyIntoStore(ctx context.Context, source blobstore.Store, names
 		return ErrNoSource
 	}
 	return err
-}
-
-// BeginTransfer announces that an object is arriving, so that repair does not
-// fetch it as well. If it is arriving already, other is closed when that ends.
-func (s *Store) BeginTransfer(key lfsrecord.Key) (end func(), other <-chan struct{}) {
-	done := make(chan struct{})
-	if existing, isArriving := s.transfers.LoadOrStore(key, done); isArriving {
-		return func() {}, existing.(chan struct{})
-	}
-	return func() {
-		s.transfers.Delete(key)
-		close(done)
-	}, nil
 }

@@ -167,8 +167,8 @@ func (u *Uploader) UploadBulkLFS(ctx context.Context, repository, user string, o
 	if err != nil {
 		return err
 	}
-	// No push follows the upload of an object that a commit already refers to.
-	if isExpected || object.Size >= maxBulkObjectSize || !u.peers.GetStatus().HasQuorum {
+	// No push follows the upload of an object that a commit already refers to. A cache acknowledges only what is durable.
+	if isExpected || u.local.IsCache() || object.Size >= maxBulkObjectSize || !u.peers.GetStatus().HasQuorum {
 		return u.UploadLFS(ctx, repository, user, object, body)
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, object.Size))

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 
+	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
-	"causal.example/causal/internal/server/lfspeer"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
@@ -17,14 +16,12 @@ import (
 
 // Downloader answers clients' downloads, from a peer if the local store lacks the object.
 type Downloader struct {
-	name     string
-	local    *lfslocal.Store
-	records  *lfsrecord.Reader
-	endpoint *lfspeer.Endpoint
-	locator  *Locator
-	repairer *Repairer
-	peers    *peerset.Set
-	logger   *slog.Logger
+	name    string
+	local   *lfslocal.Store
+	records *lfsrecord.Reader
+	locator *Locator
+	fetcher *lfsfetch.Fetcher
+	peers   *peerset.Set
 }
 
 // Sizes that StatLFS returns for an object that it cannot offer.
@@ -113,8 +110,13 @@ func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorde
 	if err != nil {
 		return nil
 	}
-	absent := lfsrecord.SelectByIndex(recorded, func(index int) bool { return sizes[index] == lfsrecord.UnknownSize })
-	search, err := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: absent}, hasAnyCopy)
+	absent := lfsrecord.SelectByIndex(recorded, func(index int) bool {
+		return sizes[index] == lfsrecord.UnknownSize && !d.fetcher.IsRunning(lfsrecord.Key{Repository: repository, ID: recorded[index].ID})
+	})
+	if len(absent) == 0 {
+		return nil
+	}
+	search, err := d.locator.locateAnyCopy(ctx, repository, absent)
 	if err != nil || len(search.SilentNames) > 0 {
 		return nil
 	}
@@ -129,30 +131,27 @@ func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorde
 var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
 
 // OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
-// local store lacks the object or is down, the content comes from the nearest
-// peer that has it, and the local copy is repaired in the background.
+// local store lacks the object or is down, the content is that of its fetch from
+// the nearest peer, and is verified only once its last byte has been read.
 func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
 	if content, size, err := d.local.OpenStoredLFS(ctx, repository, id); err == nil {
+		return content, size, nil
+	}
+	key := lfsrecord.Key{Repository: repository, ID: id}
+	if content, size := d.fetcher.OpenRunning(ctx, key); content != nil {
 		return content, size, nil
 	}
 	recorded, err := d.records.ReadLFSRecords(repository, []blobstore.Object{{ID: id}})
 	if err != nil {
 		return nil, 0, err
 	}
-	object := recorded[0]
-	isRecorded := object.Size != lfsrecord.UnknownSize
-	search, err := d.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
-	switch copies := search.Copies; {
-	case hasAnyCopy(copies[0]) && copies[0][0].Address.Name != d.name:
-		if isRecorded {
-			d.repairer.enqueueLFSRepair(repository, object)
-		}
-		source := copies[0][0]
-		content := blobstore.NewRangeReader(source.Size, func(offset int64) (io.ReadCloser, error) {
-			return d.endpoint.OpenPeerLFS(ctx, source.Address, repository, id, offset)
-		})
-		return peerContent{content, d.logger, id}, source.Size, nil
-	case hasAnyCopy(copies[0]), isRecorded && d.local.RestoreLocalCopy(ctx, repository, id) == nil:
+	isRecorded := recorded[0].Size != lfsrecord.UnknownSize
+	search, err := d.locator.locateAnyCopy(ctx, repository, recorded)
+	switch copies := search.Copies[0]; {
+	case hasAnyCopy(copies) && (copies[0].Address.Name != d.name || d.local.IsCache()):
+		// A cache may evict the copy that it has just reported, and the fetch then takes it from a peer.
+		return d.fetcher.OpenLocated(ctx, key, copies)
+	case hasAnyCopy(copies), isRecorded && d.local.RestoreLocalCopy(ctx, repository, id) == nil:
 		return d.local.OpenLocalLFS(ctx, repository, id)
 	case err != nil:
 		return nil, 0, err
@@ -163,22 +162,4 @@ func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstor
 	default:
 		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
 	}
-}
-
-// peerContent is an object that is read from a peer. The peer may fail, or collect
-// the object, at any time, which is ErrUnavailable and no fault of this replica.
-type peerContent struct {
-	io.ReadSeekCloser
-	logger *slog.Logger
-	id     blobstore.ID
-}
-
-func (c peerContent) Read(buffer []byte) (int, error) {
-	byteCount, err := c.ReadSeekCloser.Read(buffer)
-	if err == nil || err == io.EOF { //nolint:errorlint // An error that wraps io.EOF is a broken connection.
-		return byteCount, err
-	}
-	// Clients see the text of ErrUnavailable, and err may name the peer's paths.
-	c.logger.Warn("cannot read an LFS object from a peer", "oid", c.id, "error", err)
-	return byteCount, fmt.Errorf("%w: a peer stopped serving LFS object %s", peerset.ErrUnavailable, c.id)
 }

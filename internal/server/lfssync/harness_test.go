@@ -17,6 +17,8 @@ type testReplica struct {
 	*Service
 	// Store hides the field of Service.
 	Store *objecttest.FaultyStore
+	// unsubscribe hides later commands from Service.
+	unsubscribe func()
 }
 
 func startTestCluster(t *testing.T, storeNames string) *objecttest.Cluster[*testReplica] {
@@ -27,8 +29,8 @@ func startTestCluster(t *testing.T, storeNames string) *objecttest.Cluster[*test
 			Name: replica.Name, State: replica.State, Git: replica.GitStore, Blobs: replica.Store, Directories: shared.Directories,
 			Notes: shared.Notes, Peers: shared.Peers, Network: replica.Network, Jobs: shared.Jobs, Logger: replica.Logger, UploadQuota: 1 << 30,
 		})
-		replica.State.Subscribe(service.ObserveLFSEvent)
-		return &testReplica{Replica: replica, Dependencies: shared, Service: service, Store: replica.Store}
+		unsubscribe := replica.State.Subscribe(service.ObserveLFSEvent)
+		return &testReplica{Replica: replica, Dependencies: shared, Service: service, Store: replica.Store, unsubscribe: unsubscribe}
 	})
 	for _, replica := range cluster.Replicas {
 		require.NoError(t, replica.RefreshStoreIDs(t.Context()))

@@ -2,13 +2,19 @@ package lfssync
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/background"
+	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/peerset"
@@ -29,7 +35,10 @@ type Locator struct {
 	stores   *lfslocal.Registry
 	repairer *Repairer
 	peers    *peerset.Set
+	jobs     *background.Runner
 	logger   *slog.Logger
+
+	sharedSearches singleflight.Group
 }
 
 // FindLFSRequest asks a replica which of Objects it has.
@@ -46,7 +55,7 @@ func (l *Locator) handleFindLFS(ctx context.Context, _ string, request FindLFSRe
 		return lfslocal.Report{}, err
 	}
 	if request.ShouldFetch {
-		if err := l.repairer.FetchLFS(ctx, request.Repository, request.Objects); err != nil && ctx.Err() == nil {
+		if err := l.repairer.FetchLFS(ctx, lfsfetch.PriorityUrgent, request.Repository, request.Objects); err != nil && ctx.Err() == nil {
 			l.logger.Warn("cannot fetch the LFS objects of a push", "repository", request.Repository, "error", err)
 		}
 	}
@@ -152,4 +161,28 @@ func (l *Locator) RefreshStoreIDs(ctx context.Context) error {
 	defer cancel()
 	background.Drain(l.broadcastFindLFS(ctx, l.peers.GetCluster().Peers, FindLFSRequest{}))
 	return nil
+}
+
+// locateAnyCopy is LocateLFS that ends at one copy of each object. Concurrent calls for the same objects, as when many
+// machines fetch one commit, share a search. The result must not be changed.
+func (l *Locator) locateAnyCopy(ctx context.Context, repository string, objects []blobstore.Object) (lfsSearch, error) {
+	request, key := FindLFSRequest{Repository: repository, Objects: objects}, []byte(repository+"/")
+	for _, object := range objects {
+		key = binary.AppendVarint(append(key, object.ID[:]...), object.Size)
+	}
+	var isOwn atomic.Bool
+	results := l.sharedSearches.DoChan(string(key), func() (search any, err error) {
+		isOwn.Store(true)
+		err = panics.Catch(func() (err error) {
+			search, err = l.LocateLFS(l.jobs.GetContext(), request, hasAnyCopy)
+			return err
+		})
+		return search, err
+	})
+	result, ok := background.ReceiveBefore(ctx, results, nil)
+	// A search that began before this call proves no absence: an upload may have ended since.
+	if search, _ := result.Val.(lfsSearch); ok && len(search.Copies) == len(objects) && (isOwn.Load() || search.holdsForAll(hasAnyCopy)) {
+		return search, result.Err
+	}
+	return l.LocateLFS(ctx, request, hasAnyCopy)
 }

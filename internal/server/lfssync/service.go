@@ -18,6 +18,7 @@ import (
 
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/background"
+	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfspeer"
 	"causal.example/causal/internal/server/lfsrecord"
@@ -43,6 +44,8 @@ type Config struct {
 	State *state.Store
 	Git   *gitstore.Store
 	Blobs blobstore.Store
+	// IsCache is lfslocal.Config.IsCache.
+	IsCache bool
 	// Previous is lfslocal.Config.Previous.
 	Previous blobstore.Store
 	// UploadQuota is the number of bytes of unreferenced objects that Quota allows each user.
@@ -62,11 +65,13 @@ type Service struct {
 	*lfsrecord.Reader
 	*Locator
 	*Repairer
+	*Sweeper
 	*Confirmer
 	*Uploader
 	*Downloader
 	*Quota
-	Codec *lfswire.Codec
+	Codec   *lfswire.Codec
+	Fetcher *lfsfetch.Fetcher
 }
 
 // New returns a service that answers peers.
@@ -75,7 +80,7 @@ func New(config Config) *Service {
 	records, stores, bulk := lfsrecord.NewReader(config.State), lfslocal.NewRegistry(name, config.Notes, peers), newBulkUploads()
 	repairer := new(Repairer) // The store and the locator call it, and it calls them.
 	local := lfslocal.NewStore(jobs.GetContext(), lfslocal.Config{
-		Name: name, Blobs: config.Blobs, Previous: config.Previous, Records: records, Stores: stores, Directories: config.Directories,
+		Name: name, Blobs: config.Blobs, IsCache: config.IsCache, Previous: config.Previous, Records: records, Stores: stores, Directories: config.Directories,
 		Notes: config.Notes, Peers: peers, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
 	})
 	blobs := local.GetBlobs()
@@ -84,10 +89,13 @@ func New(config Config) *Service {
 		State: config.State, Git: config.Git, Local: local, Stores: stores, Peers: peers, Network: config.Network, Logger: logger,
 		Codec: codec, MaxPartialSize: config.UploadQuota,
 	})
-	locator := &Locator{name: name, blobs: blobs, local: local, stores: stores, repairer: repairer, peers: peers, logger: logger}
-	*repairer = Repairer{
-		state: config.State, blobs: blobs, local: local, endpoint: endpoint, locator: locator, peers: peers, jobs: jobs, logger: logger,
-		fetchSlots: semaphore.NewWeighted(fetchSlotCount), lfsRepairs: repairQueue{arrivals: background.NewSignal()}, lfsSweeps: background.NewSignal(),
+	locator := &Locator{name: name, blobs: blobs, local: local, stores: stores, repairer: repairer, peers: peers, jobs: jobs, logger: logger}
+	fetcher := lfsfetch.New(lfsfetch.Config{Local: local, Endpoint: endpoint, Peers: peers, Jobs: jobs, Logger: logger})
+	*repairer = Repairer{local: local, fetcher: fetcher, locator: locator, jobs: jobs, logger: logger, sweeps: background.NewSignal()}
+	sweeper := &Sweeper{
+		state: config.State, local: local, stores: stores, tips: tipScanner{state: config.State, git: config.Git, records: records},
+		locator: locator, repairer: repairer, fetcher: fetcher, peers: peers, logger: logger,
+		sweeps: repairer.sweeps, queue: repairQueue{arrivals: background.NewSignal()},
 	}
 	confirmer := &Confirmer{
 		name: name, state: config.State, blobs: blobs, local: local, stores: stores, records: records, locator: locator, peers: peers, bulk: bulk,
@@ -104,9 +112,8 @@ func New(config Config) *Service {
 	config.Network.Handle("PUT "+pathLFSGroup+"{repository}", http.HandlerFunc(uploader.handlePutGroup))
 	return &Service{
 		Store: local, Registry: stores, Reader: records, Locator: locator, Repairer: repairer, Confirmer: confirmer, Uploader: uploader,
-		Downloader: &Downloader{
-			name: name, local: local, records: records, endpoint: endpoint, locator: locator, repairer: repairer, peers: peers, logger: logger,
-		},
+		Downloader: &Downloader{name: name, local: local, records: records, locator: locator, fetcher: fetcher, peers: peers},
+		Sweeper:    sweeper, Fetcher: fetcher,
 		Quota: &Quota{local: local, records: records, quota: newUploadQuota(config.UploadQuota), partials: codec.Partials}, Codec: codec,
 	}
 }
@@ -115,8 +122,9 @@ func New(config Config) *Service {
 func (s *Service) StartLFSJobs(jobs *background.Runner) {
 	jobs.StartJob("learn store ids", storeIDInterval, nil, s.RefreshStoreIDs)
 	jobs.StartJob("mark the LFS store as used", storeIDInterval, nil, s.MarkStoreUsed)
-	jobs.StartJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
-	jobs.StartJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.SweepLFS)
+	jobs.StartJob("repair LFS objects", sweepInterval, s.queue.arrivals, s.repairRecent)
+	jobs.StartJob("sweep LFS objects", sweepInterval, s.Sweeper.sweeps, s.SweepLFS)
+	jobs.StartJob("measure the rate of repair", backlogSampleInterval, nil, s.sampleRate)
 	jobs.StartJob("record awaited LFS objects", sweepInterval, nil, s.RecordAwaitedLFS)
 }
 
@@ -127,6 +135,6 @@ func (s *Service) ObserveLFSEvent(event *state.Event) {
 	}
 	for _, change := range event.LFSObjects {
 		s.quota.release(lfsrecord.Key{Repository: change.Repository, ID: change.OID})
-		s.enqueueLFSRepair(change.Repository, blobstore.Object{ID: change.OID, Size: change.Size})
+		s.enqueueRecent(change.Repository, blobstore.Object{ID: change.OID, Size: change.Size})
 	}
 }

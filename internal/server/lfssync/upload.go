@@ -73,30 +73,43 @@ func (u *Uploader) ListNeededUploads(ctx context.Context, repository string, obj
 	isNeeded = make([]bool, len(objects))
 	var remoteIndexes []int
 	var remote []blobstore.Object
+	// A cached copy proves nothing. Without a majority it suffices for a provisional push, whose journal keeps it.
+	current := u.peers.GetCluster()
+	needsMajority := u.local.IsCache() && current.HasQuorum
+	isEnough := func(copies []lfslocal.Copy) bool {
+		if needsMajority {
+			return u.stores.IsDurable(current, copies)
+		}
+		return slices.ContainsFunc(copies, func(stored lfslocal.Copy) bool { return !current.IsCache(stored.Address.Name) })
+	}
 	for index, object := range objects {
 		switch isRecorded, isLocal := recorded[index] == object, sizes[index] != lfsrecord.UnknownSize; {
-		case isRecorded && !isLocal:
+		case isRecorded && (!isLocal || needsMajority):
 			remoteIndexes, remote = append(remoteIndexes, index), append(remote, object)
 		case !isRecorded && isLocal:
-			u.confirmer.leaseLFS(repository, objects[index:index+1])
+			if !needsMajority {
+				u.confirmer.leaseLFS(repository, objects[index:index+1])
+			}
 			awaited, err := u.records.SelectAwaitedLFS(repository, object)
-			isNeeded[index] = err != nil || len(awaited) > 0
+			if isNeeded[index] = err != nil || len(awaited) > 0; needsMajority && !isNeeded[index] {
+				remoteIndexes, remote = append(remoteIndexes, index), append(remote, object)
+			}
 		case !isRecorded:
 			isNeeded[index] = true
 		}
 	}
-	if search, err := u.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: remote}, hasAnyCopy); err == nil {
-		for remoteIndex, index := range remoteIndexes {
-			isNeeded[index] = !hasAnyCopy(search.Copies[remoteIndex])
-		}
+	search, err := u.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: remote}, isEnough)
+	for remoteIndex, index := range remoteIndexes {
+		// If too few voters have answered, a record stands for the copies.
+		isNeeded[index] = !isEnough(search.Copies[remoteIndex]) && (err == nil || recorded[index] != objects[index])
 	}
 	return isNeeded, nil
 }
 
 // UploadLFS streams body to the local store and to the other voters at once. It
 // returns when a majority has the object, which need not include this replica,
-// or, while this replica is cut off, when the local store has it, unless it is awaited. Bytes that do
-// not match object give blobstore.ErrInvalidContent. user is the uploader, whose
+// or, while this replica is cut off, when the local store has it, unless it is awaited or that
+// store is a cache. Bytes that do not match object give blobstore.ErrInvalidContent. user is the uploader, whose
 // locks suggest the base of a delta, or empty.
 func (u *Uploader) UploadLFS(ctx context.Context, repository, user string, object blobstore.Object, body io.Reader) (err error) {
 	defer func() {
@@ -112,6 +125,9 @@ func (u *Uploader) UploadLFS(ctx context.Context, repository, user string, objec
 	key, current := lfsrecord.Key{Repository: repository, ID: object.ID}, u.peers.GetCluster()
 	endTransfer, _ := u.local.BeginTransfer(key)
 	defer endTransfer()
+	if !current.HasQuorum && u.local.IsCache() {
+		return peerset.ErrQuorumLost
+	}
 	if !current.HasQuorum {
 		return blobstore.PutObject(ctx, u.blobs, repository, object, body)
 	}
@@ -135,7 +151,7 @@ func (u *Uploader) UploadLFS(ctx context.Context, repository, user string, objec
 	case err == nil:
 		u.confirmer.recordConfirmation(current, key, gcEpoch, copies)
 		u.confirmer.recentUploads.addObject(repository, user, object)
-	case localErr == nil && !u.peers.GetStatus().HasQuorum:
+	case localErr == nil && !u.peers.GetStatus().HasQuorum && !u.local.IsCache():
 		return nil
 	}
 	return err

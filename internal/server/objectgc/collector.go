@@ -48,7 +48,7 @@ type Collector struct {
 	stores     *lfslocal.Registry
 	confirmer  *lfssync.Confirmer
 	quotas     *lfssync.Quota
-	repairer   *lfssync.Repairer
+	sweeper    *lfssync.Sweeper
 	notes      *objectnotes.File
 	peers      *peerset.Set
 	jobs       *background.Runner
@@ -63,7 +63,7 @@ func New(config Config) *Collector {
 	git, lfs := config.Git, config.LFS
 	c := &Collector{
 		name: config.Name, state: config.State, catalog: git.Repositories, replicator: git.Replicator, blobs: lfs.GetBlobs(), local: lfs.Store,
-		stores: lfs.Registry, confirmer: lfs.Confirmer, quotas: lfs.Quota, repairer: lfs.Repairer,
+		stores: lfs.Registry, confirmer: lfs.Confirmer, quotas: lfs.Quota, sweeper: lfs.Sweeper,
 		notes: config.Notes, peers: config.Peers, jobs: config.Jobs, logger: config.Logger, collectionGate: semaphore.NewWeighted(1),
 	}
 	peer.HandleCall(config.Network, pathFindPinned, c.handleFindPinned)
@@ -121,7 +121,7 @@ func (c *Collector) collectRepositories(ctx context.Context, gracePeriod time.Du
 	defer func() {
 		c.local.TrashMutex.Unlock()
 		if err != nil {
-			c.repairer.RequestSweep() // It restores the trash.
+			c.sweeper.RequestSweep() // It restores the trash.
 		}
 	}()
 	report = api.ReplicaCollection{Name: c.name}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/diskspace"
 )
@@ -49,7 +50,7 @@ func (s *Scrubber) CheckObjects(ctx context.Context, repository string, shouldHa
 	}
 	err = s.local.ScanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
 		// What it could not fetch is listed below.
-		if err := s.repairer.FetchLFS(ctx, repository, absent); diskspace.IsFull(err) {
+		if err := s.repairer.FetchLFS(ctx, lfsfetch.PriorityTip, repository, absent); diskspace.IsFull(err) {
 			report.addProblem("the disk is too full for its absent LFS objects")
 			return nil
 		}

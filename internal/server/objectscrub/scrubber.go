@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"causal.example/causal/internal/server/background"
@@ -28,15 +29,20 @@ type Scrubber struct {
 	records    *lfsrecord.Reader
 	repairer   *lfssync.Repairer
 	replicator *gitsync.Replicator
+	period     time.Duration
 	notes      *objectnotes.File
 	jobs       *background.Runner
 	logger     *slog.Logger
 }
 
-// New returns a scrubber of the stores of git and lfs.
-func New(store *state.Store, git *gitsync.Service, lfs *lfssync.Service, notes *objectnotes.File, jobs *background.Runner, logger *slog.Logger) *Scrubber {
+// New returns a scrubber of the stores of git and lfs. A background scrub takes at most about period.
+func New(
+	store *state.Store, git *gitsync.Service, lfs *lfssync.Service, period time.Duration,
+	notes *objectnotes.File, jobs *background.Runner, logger *slog.Logger,
+) *Scrubber {
 	return &Scrubber{
-		state: store, local: lfs.Store, records: lfs.Reader, repairer: lfs.Repairer, replicator: git.Replicator, notes: notes, jobs: jobs, logger: logger,
+		state: store, local: lfs.Store, records: lfs.Reader, repairer: lfs.Repairer, replicator: git.Replicator,
+		period: period, notes: notes, jobs: jobs, logger: logger,
 	}
 }
 
@@ -46,10 +52,10 @@ func (s *Scrubber) StartSchedule() {
 }
 
 const (
-	// scrubInterval is the pause between two background scrubs.
-	scrubInterval = 7 * 24 * time.Hour
-	// scrubBytesPerSecond limits a background scrub, which reads 60 TB in 11 days.
-	scrubBytesPerSecond = 64 << 20
+	// maxScrubPause is the pause between two background scrubs, unless the period leaves less.
+	maxScrubPause = 7 * 24 * time.Hour
+	// minScrubRate, in bytes per second, lets the scrub of a small store end early.
+	minScrubRate = 16 << 20
 	// minScrubCost is what opening an object counts for, in bytes.
 	minScrubCost = 128 << 10
 )
@@ -60,8 +66,13 @@ func (s *Scrubber) ScrubIfDue(ctx context.Context) error {
 	if time.Now().Before(position.NextScrub) {
 		return nil
 	}
-	throttle := &lfslocal.Throttle{BytesPerSecond: scrubBytesPerSecond}
-	err := s.state.ForEachRepository(func(name string) error {
+	cost, err := s.measureCost()
+	if err != nil {
+		return err
+	}
+	bytesPerSecond, pause := planScrub(cost, s.period)
+	throttle := &lfslocal.Throttle{BytesPerSecond: bytesPerSecond}
+	err = s.state.ForEachRepository(func(name string) error {
 		switch {
 		case name < position.ScrubRepository:
 			return nil
@@ -74,13 +85,40 @@ func (s *Scrubber) ScrubIfDue(ctx context.Context) error {
 	})
 	if ctx.Err() == nil {
 		s.notes.Update(func(next *objectnotes.Notes) {
-			next.NextScrub, next.ScrubRepository = time.Now().Add(scrubInterval), ""
+			next.NextScrub, next.ScrubRepository = time.Now().Add(pause), ""
 		})
 	}
 	return err
 }
 
+// planScrub returns the rate and the following pause with which scrubs that read cost bytes start at most period apart.
+func planScrub(cost int64, period time.Duration) (bytesPerSecond int64, pause time.Duration) {
+	bytesPerSecond = max(minScrubRate, int64(math.Ceil(float64(cost)/period.Seconds())))
+	duration := time.Duration(cost/bytesPerSecond) * time.Second
+	return bytesPerSecond, min(maxScrubPause, period-duration)
+}
+
+// measureCost returns the bytes that a whole scrub charges to its throttle.
+func (s *Scrubber) measureCost() (cost int64, err error) {
+	err = s.state.ForEachRepository(func(name string) error {
+		for batch, err := range s.records.ScanLFSRecords(name, blobstore.ID{}) {
+			if err != nil {
+				return err
+			}
+			for _, object := range batch {
+				cost += object.Size + minScrubCost
+			}
+		}
+		return nil
+	})
+	return cost, err
+}
+
+// scrubLFSSlowly skips a cache. Its copies are checked when they are read, and a scrub would make them all recently used.
 func (s *Scrubber) scrubLFSSlowly(ctx context.Context, repository string, after blobstore.ID, throttle *lfslocal.Throttle) error {
+	if s.local.IsCache() {
+		return nil
+	}
 	for batch, err := range s.records.ScanLFSRecords(repository, after) {
 		if err != nil {
 			return err

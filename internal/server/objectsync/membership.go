@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/objectnotes"
@@ -48,6 +49,9 @@ func isAnyMember(consensus.MemberStatus) bool { return true }
 // each LFS object that has too few copies without this replica. The remaining
 // LFS objects follow in the background.
 func (s *Service) CatchUp(ctx context.Context) error {
+	if err := s.CheckRole(s.Peers.GetStatus()); err != nil {
+		return err
+	}
 	if !s.Peers.GetCluster().Voters[s.name] {
 		// Without LFS objects to copy, nothing else would test the store of an added member.
 		if _, err := s.blobs.GetID(ctx); err != nil {
@@ -96,7 +100,7 @@ func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string
 				needed, copies = append(needed, object), append(copies, search.Copies[index])
 			}
 		}
-		unlocated, err := s.LFS.FetchLocatedLFS(ctx, repository, needed, copies)
+		unlocated, err := s.LFS.Fetcher.FetchLocated(ctx, lfsfetch.PriorityAtRisk, repository, needed, copies)
 		// By default, an object that nobody has must not keep the cluster from regaining a voter.
 		switch {
 		case len(unlocated) == 0:

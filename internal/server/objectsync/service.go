@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/server/objectnotes"
 	"causal.example/causal/internal/server/objectscrub"
 	"causal.example/causal/internal/server/peerset"
+	"causal.example/causal/internal/storage/blobcache"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -35,14 +36,17 @@ type Config struct {
 	Directory string
 	State     *state.Store
 	Git       *gitstore.Store
-	LFS       blobstore.Store
-	Network   *peer.Network
+	// LFS is a *blobcache.Cache at a cache replica.
+	LFS     blobstore.Store
+	Network *peer.Network
 	// PreviousLFS is the directory that held the LFS objects before LFS became a bucket, or nil. It is only read.
 	PreviousLFS blobstore.Store
 	// ObjectDirectories are the directories of Git and then, unless it is a bucket, of LFS.
 	ObjectDirectories []string
 	// UploadQuota is the number of bytes of unreferenced LFS objects that each user may have.
 	UploadQuota int64
+	// ScrubPeriod is the time within which a scrub must hash every LFS object. Only Start needs it.
+	ScrubPeriod time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -98,6 +102,7 @@ type Service struct {
 	blobs       blobstore.Store
 	notes       *objectnotes.File
 	jobs        *background.Runner
+	cache       *blobcache.Cache // nil unless this is a cache replica
 	unsubscribe func()
 }
 
@@ -112,20 +117,21 @@ func New(config Config) (*Service, error) {
 	jobs := background.NewRunner(consensus.WithBackground(context.Background()), logger)
 	peers := peerset.New(name, config.State, config.Network, jobs, logger)
 	directories := objectdir.NewMonitor(name, config.ObjectDirectories, config.State, notes, logger)
+	cache, isCache := config.LFS.(*blobcache.Cache)
 	lfs := lfssync.New(lfssync.Config{
 		Name: name, State: config.State, Git: config.Git, Blobs: config.LFS, Previous: config.PreviousLFS, UploadQuota: config.UploadQuota,
-		Directories: directories, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
+		IsCache: isCache, Directories: directories, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 	})
 	git := gitsync.New(gitsync.Config{
 		Name: name, Directory: config.Directory, State: config.State, Git: config.Git, StatLFS: lfs.StatLocalLFS,
 		Directories: directories, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 	})
 	s := &Service{
-		Git: git, LFS: lfs, Peers: peers, Directories: directories, Scrubber: objectscrub.New(config.State, git, lfs, notes, jobs, logger),
+		Git: git, LFS: lfs, Peers: peers, Directories: directories, Scrubber: objectscrub.New(config.State, git, lfs, config.ScrubPeriod, notes, jobs, logger),
 		Collector: objectgc.New(objectgc.Config{
 			Name: name, State: config.State, Git: git, LFS: lfs, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 		}),
-		name: name, state: config.State, blobs: lfs.GetBlobs(), notes: notes, jobs: jobs,
+		name: name, state: config.State, blobs: lfs.GetBlobs(), notes: notes, jobs: jobs, cache: cache,
 	}
 	peer.HandleCall(config.Network, pathPrepareRemoval, s.handlePrepareRemoval)
 	s.unsubscribe = config.State.Subscribe(func(event *state.Event) {
@@ -142,6 +148,9 @@ func (s *Service) Start(node state.Log) {
 	s.LFS.StartLFSJobs(s.jobs)
 	s.Collector.StartSchedule()
 	s.Scrubber.StartSchedule()
+	if s.cache != nil {
+		s.jobs.StartJob("trim the LFS cache", storeCheckInterval, nil, s.trimCache)
+	}
 	s.jobs.StartJob("fill a new LFS store", storeCheckInterval, nil, s.fillNewStore)
 	s.jobs.StartJob("refresh object directories", storeCheckInterval, nil, s.refreshObjectDirectories)
 }

@@ -1,5 +1,10 @@
 package objectsync
 
+import (
+	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/storage/blobcache"
+)
+
 // Statistics describes a Service's work since it was created.
 type Statistics struct {
 	// UploadedBytes counts the valid LFS bytes that clients sent to this replica.
@@ -12,13 +17,22 @@ type Statistics struct {
 	FailedJobCount uint64
 	// IsLFSIncomplete reports that the last sweep could not fetch every recorded object.
 	IsLFSIncomplete bool
+	Backlog         lfssync.Backlog
+	// Cache is zero unless this is a cache replica.
+	Cache blobcache.Usage
 }
 
 // GetStatistics returns the current values.
 func (s *Service) GetStatistics() Statistics {
+	var usage blobcache.Usage
+	if s.cache != nil {
+		usage = s.cache.GetUsage()
+	}
 	return Statistics{
+		Backlog:         s.LFS.GetBacklog(),
+		Cache:           usage,
 		UploadedBytes:   s.LFS.UploadedBytes.Load(),
-		RepairedBytes:   s.LFS.RepairedBytes.Load(),
+		RepairedBytes:   s.LFS.Fetcher.FetchedBytes.Load(),
 		CorruptCount:    s.LFS.CorruptLFSCount.Load() + s.Git.CorruptPackCount.Load(),
 		FailedJobCount:  s.jobs.FailedJobCount.Load(),
 		IsLFSIncomplete: s.LFS.IsSweepFailing.Load(),

@@ -68,6 +68,9 @@ type job struct {
 // Run makes the stopped replica that options.Settings describe the first voter of a new cluster.
 func Run(ctx context.Context, options Options) (_ Report, err error) {
 	j := &job{Options: options}
+	if j.Settings.CacheSize != 0 {
+		return Report{}, newCacheError(j.Settings.Name)
+	}
 	credentials, err := j.Settings.Peer.ReadCredentials()
 	if err != nil {
 		return Report{}, err

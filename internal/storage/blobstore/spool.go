@@ -34,6 +34,7 @@ type Spool struct {
 	mu             sync.Mutex
 	size           int64         // bytes written so far
 	err            error         // why the content will never be complete and valid
+	isVerified     bool          // the content is complete and has the right hash
 	changed        chan struct{} // closed and replaced when size or err changes
 	referenceCount int           // the owner and open readers
 }
@@ -81,6 +82,25 @@ func (s *Spool) NewReader(ctx context.Context) io.ReadSeekCloser {
 	defer s.mu.Unlock()
 	s.referenceCount++
 	return &spoolReader{ctx: ctx, spool: s, release: sync.OnceFunc(s.release)}
+}
+
+// Follow returns a reader from offset on that withholds the object's last byte until the hash is verified. So whoever
+// reads to the end has only right bytes. It may be called at any time, and returns nil once the file is closed.
+func (s *Spool) Follow(ctx context.Context, offset int64) io.ReadCloser {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.referenceCount == 0 {
+		return nil
+	}
+	s.referenceCount++
+	return &spoolReader{ctx: ctx, spool: s, offset: offset, awaitsVerdict: true, release: sync.OnceFunc(s.release)}
+}
+
+// GetProgress returns the number of bytes written so far, and whether they are the whole, valid object.
+func (s *Spool) GetProgress() (size int64, isVerified bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.size, s.isVerified
 }
 
 func (s *Spool) hasReaders() bool {
@@ -138,6 +158,9 @@ func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onS
 	if err == nil {
 		err = <-verdict
 	}
+	s.mu.Lock()
+	s.isVerified = err == nil
+	s.mu.Unlock()
 	s.recordProgress(0, err)
 	return err
 }
@@ -214,12 +237,17 @@ type spoolReader struct {
 	spool   *Spool
 	offset  int64
 	release func()
+	// awaitsVerdict withholds the last byte until Spool.isVerified.
+	awaitsVerdict bool
 }
 
 func (r *spoolReader) Read(buffer []byte) (int, error) {
 	for {
 		r.spool.mu.Lock()
 		available, err, changed := r.spool.size-r.offset, r.spool.err, r.spool.changed
+		if r.awaitsVerdict && !r.spool.isVerified {
+			available = min(available, r.spool.object.Size-1-r.offset)
+		}
 		r.spool.mu.Unlock()
 		switch {
 		case err != nil:

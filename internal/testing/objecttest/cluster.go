@@ -117,7 +117,9 @@ const (
 
 // Replica is the stores and the peer port of one replica, and its end of the log.
 type Replica struct {
-	Cluster   *Log
+	Cluster *Log
+	// Role may be changed until the replica is started.
+	Role      consensus.Role
 	Directory string
 	State     *state.Store
 	GitStore  *gitstore.Store
@@ -138,6 +140,12 @@ type Replica struct {
 // FaultyStore is a directory store that can be taken down.
 type FaultyStore struct {
 	*blobstore.Directory
+	// OpenCount counts the objects that were opened.
+	OpenCount atomic.Int64
+	// ReadGate blocks the reads in the second half of an object while a test holds it.
+	ReadGate sync.RWMutex
+	// ObservePut, if set, is called at the start of each Put.
+	ObservePut atomic.Pointer[func(blobstore.Object)]
 	// PutGate blocks every Put while a test holds it.
 	PutGate   sync.RWMutex
 	IsDown    atomic.Bool
@@ -181,10 +189,33 @@ func (s *FaultyStore) Open(ctx context.Context, namespace string, id blobstore.I
 			}{CutReader(content, cutOffset), content}, nil
 		}), size, nil
 	}
-	if err != nil || !s.IsUnreadable.Load() {
-		return content, size, err
+	if err != nil {
+		return nil, 0, err
+	}
+	if s.OpenCount.Add(1); !s.IsUnreadable.Load() {
+		return gatedContent{content, size / 2, &s.ReadGate}, size, nil
 	}
 	return blobstore.NewRangeReader(size, func(int64) (io.ReadCloser, error) { return nil, blobstore.ErrUnavailable }), size, content.Close()
+}
+
+// gatedContent passes gate before each read that starts at or after gateOffset, which no read crosses.
+type gatedContent struct {
+	io.ReadSeekCloser
+	gateOffset int64
+	gate       *sync.RWMutex
+}
+
+func (c gatedContent) Read(buffer []byte) (int, error) {
+	offset, err := c.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, err
+	}
+	if offset < c.gateOffset {
+		return c.ReadSeekCloser.Read(buffer[:min(int64(len(buffer)), c.gateOffset-offset)])
+	}
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return c.ReadSeekCloser.Read(buffer)
 }
 
 // Move implements blobstore.Store.
@@ -215,6 +246,9 @@ func (s *FaultyStore) GetMaxDeleteDelay() time.Duration {
 
 // Put implements blobstore.Store.
 func (s *FaultyStore) Put(ctx context.Context, namespace string, spool *blobstore.Spool, body io.Reader) error {
+	if observe := s.ObservePut.Load(); observe != nil {
+		(*observe)(spool.GetObject())
+	}
 	s.PutGate.RLock()
 	defer s.PutGate.RUnlock()
 	if s.IsDown.Load() {
@@ -258,7 +292,7 @@ func (c *Log) newReplica(name string, peers *peertest.Cluster, store *blobstore.
 	network := peers.ListenWithConfig(peerConfig)
 	replica := &Replica{
 		Cluster: c, Name: name, Store: &FaultyStore{Directory: store}, Inbound: new(netem.Link),
-		Directory: directory, State: stateStore, GitStore: git, Network: network, Logger: logger,
+		Role: consensus.RoleVoter, Directory: directory, State: stateStore, GitStore: git, Network: network, Logger: logger,
 	}
 	proxy, err := netem.Listen("127.0.0.1:0", network.GetAddress().HostPort, replica.Inbound, new(netem.Link))
 	require.NoError(t, err)
@@ -271,7 +305,7 @@ func (c *Log) newReplica(name string, peers *peertest.Cluster, store *blobstore.
 func (r *Replica) GetStatus() consensus.Status {
 	status := consensus.Status{Name: r.Name, ClusterID: r.Cluster.ID.Load(), Leader: "a", HasQuorum: !r.IsCutOff.Load(), IsCaughtUp: true}
 	for _, replica := range r.Cluster.replicas {
-		member := consensus.Member{Name: replica.Name, Address: replica.Address, Role: consensus.RoleVoter}
+		member := consensus.Member{Name: replica.Name, Address: replica.Address, Role: replica.Role}
 		isReachable := replica == r || !r.IsCutOff.Load() && !replica.IsCutOff.Load()
 		if !isReachable {
 			member.Address = "" // Dialing fails at once.

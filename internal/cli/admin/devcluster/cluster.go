@@ -14,6 +14,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type Cluster struct {
 	Tokens map[string]string
 
 	options       Options
+	counts        roleCounts
 	ports         PortRange
 	links         map[[2]string]*netem.Link // by the names of sender and receiver
 	linkAddresses map[[2]string]string      // where the sender dials the receiver
@@ -111,11 +113,10 @@ func (c *Cluster) prepareReplicas(ctx context.Context) (*savedCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	voterCount, readerCount, err := c.options.resolveCounts(saved)
-	if err != nil {
+	if c.counts, err = c.options.resolveCounts(saved); err != nil {
 		return nil, err
 	}
-	replicaCount := voterCount + readerCount
+	replicaCount := c.counts.getTotal()
 	if err := c.startNetwork(replicaCount); err != nil {
 		return nil, err
 	}
@@ -131,10 +132,7 @@ func (c *Cluster) prepareReplicas(ctx context.Context) (*savedCluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		member := consensus.Member{Name: replica.Name, Address: replica.PeerAddress, Role: consensus.RoleVoter}
-		if index >= voterCount {
-			member.Role = consensus.RoleReader
-		}
+		member := consensus.Member{Name: replica.Name, Address: replica.PeerAddress, Role: c.counts.getRole(index)}
 		members, c.Replicas = append(members, member), append(c.Replicas, replica)
 	}
 	if saved != nil {
@@ -146,7 +144,7 @@ func (c *Cluster) prepareReplicas(ctx context.Context) (*savedCluster, error) {
 	if err := c.bootstrap(ctx, members); err != nil {
 		return nil, err
 	}
-	saved = &savedCluster{VoterCount: voterCount, ReaderCount: readerCount}
+	saved = &savedCluster{roleCounts: c.counts}
 	return saved, writeJSON(c.getSavedPath(), saved)
 }
 
@@ -175,6 +173,9 @@ func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 	if !c.options.MayBeOtherRelease {
 		// The default would leave files behind when the cluster's directory is deleted.
 		settings.RuntimeDirectory = filepath.Join(c.Directory, "run", name)
+	}
+	if c.counts.getRole(index) == consensus.RoleCache {
+		settings.CacheSize = cmp.Or(c.options.CacheSize, DefaultCacheSize)
 	}
 	settings.HTTP.Listen = c.ports.GetHTTPAddress(index)
 	settings.Peer.Listen = c.ports.GetPeerAddress(index)

@@ -71,9 +71,8 @@ func (c *Cluster) GetCloneURL(user string) string {
 // savedCluster is what a restart needs. Its file exists once the cluster has
 // been bootstrapped, and has Tokens once the accounts exist.
 type savedCluster struct {
-	VoterCount  int               `json:"voter_count"`
-	ReaderCount int               `json:"reader_count"`
-	Tokens      map[string]string `json:"tokens"`
+	roleCounts
+	Tokens map[string]string `json:"tokens"`
 }
 
 func (c *Cluster) getSavedPath() string { return filepath.Join(c.GetConfigDirectory(), "dev.json") }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/netem"
 )
@@ -14,7 +15,9 @@ import (
 const (
 	// DefaultVoterCount is the size of a new cluster whose Options name none.
 	DefaultVoterCount = 3
-	// MaxReplicaCount is the limit on voters and readers together.
+	// DefaultCacheSize is the capacity of a cache replica whose Options name none.
+	DefaultCacheSize = 1 << 30
+	// MaxReplicaCount is the limit on replicas of all roles together.
 	MaxReplicaCount = 9
 	// MaxProxiedReplicaCount is the same limit when links have proxies.
 	MaxProxiedReplicaCount = 6
@@ -28,10 +31,11 @@ type Options struct {
 	Directory string
 	// Executable is the absolute path of causald.
 	Executable string
-	// VoterCount and ReaderCount size a new cluster. Replicas are named a, b,
-	// c and so on, voters first. For an existing cluster, a nonzero count must
-	// match.
-	VoterCount, ReaderCount int
+	// VoterCount, CacheCount and ReaderCount size a new cluster. Replicas are named a, b,
+	// c and so on, in that order. For an existing cluster, a nonzero count must match.
+	VoterCount, CacheCount, ReaderCount int
+	// CacheSize is the capacity of each cache replica.
+	CacheSize config.ByteSize
 	// BasePort is the first of PortCount ports. 0 reserves a free range.
 	BasePort int
 	// RequiresBase is api.RepositorySettings.RequiresBase of the repositories that the Cluster creates.
@@ -50,7 +54,7 @@ type Options struct {
 	// EditConfig changes a replica's configuration before it is written.
 	EditConfig func(*config.Config)
 	// MayBeOtherRelease lets Executable create the cluster and its admin, with the
-	// data format and peer protocol of its own release. ReaderCount must be 0.
+	// data format and peer protocol of its own release. ReaderCount and CacheCount must be 0.
 	MayBeOtherRelease bool
 	// HTTPClient reaches the replicas. Set it if EditConfig enables TLS.
 	HTTPClient *http.Client
@@ -77,18 +81,44 @@ func ParseRoundTrips(text string) ([]RoundTrip, error) {
 	return roundTrips, nil
 }
 
+// roleCounts is the size of a cluster.
+type roleCounts struct {
+	VoterCount  int `json:"voter_count"`
+	CacheCount  int `json:"cache_count"`
+	ReaderCount int `json:"reader_count"`
+}
+
+func (c roleCounts) String() string {
+	return fmt.Sprintf("%d voters, %d cache replicas and %d read replicas", c.VoterCount, c.CacheCount, c.ReaderCount)
+}
+
+func (c roleCounts) getTotal() int { return c.VoterCount + c.CacheCount + c.ReaderCount }
+
+// getRole returns the role of the replica with this index.
+func (c roleCounts) getRole(index int) consensus.Role {
+	switch {
+	case index < c.VoterCount:
+		return consensus.RoleVoter
+	case index < c.VoterCount+c.CacheCount:
+		return consensus.RoleCache
+	default:
+		return consensus.RoleReader
+	}
+}
+
 // resolveCounts returns the size of the cluster. saved is nil for a new one.
-func (o Options) resolveCounts(saved *savedCluster) (voterCount, readerCount int, err error) {
-	if saved == nil {
-		voterCount, readerCount = cmp.Or(o.VoterCount, DefaultVoterCount), o.ReaderCount
-		if voterCount < 1 || readerCount < 0 || voterCount+readerCount > MaxReplicaCount {
-			return 0, 0, fmt.Errorf("%d voters and %d read replicas: a local cluster has 1 to %d replicas", voterCount, readerCount, MaxReplicaCount)
-		}
-		return voterCount, readerCount, nil
+func (o Options) resolveCounts(saved *savedCluster) (roleCounts, error) {
+	defaults := roleCounts{VoterCount: DefaultVoterCount}
+	if saved != nil {
+		defaults = saved.roleCounts
 	}
-	if cmp.Or(o.VoterCount, saved.VoterCount) != saved.VoterCount || cmp.Or(o.ReaderCount, saved.ReaderCount) != saved.ReaderCount {
-		return 0, 0, fmt.Errorf("%s holds a cluster of %d voters and %d read replicas: use those counts, or another directory",
-			o.Directory, saved.VoterCount, saved.ReaderCount)
+	counts := roleCounts{cmp.Or(o.VoterCount, defaults.VoterCount), cmp.Or(o.CacheCount, defaults.CacheCount), cmp.Or(o.ReaderCount, defaults.ReaderCount)}
+	if saved != nil && counts != defaults {
+		return counts, fmt.Errorf("%s holds a cluster of %s: use those counts, or another directory", o.Directory, defaults)
 	}
-	return saved.VoterCount, saved.ReaderCount, nil
+	lowest, highest := min(counts.CacheCount, counts.ReaderCount), max(counts.VoterCount, counts.CacheCount, counts.ReaderCount, counts.getTotal())
+	if counts.VoterCount < 1 || lowest < 0 || highest > MaxReplicaCount {
+		return counts, fmt.Errorf("%s: a local cluster has 1 to %d replicas", counts, MaxReplicaCount)
+	}
+	return counts, nil
 }

@@ -5,11 +5,14 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/blobcache"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/testing/objecttest"
 )
@@ -22,11 +25,26 @@ type Replica struct {
 
 // StartCluster makes t parallel, and starts three replicas as objecttest.NewCluster does.
 func StartCluster(t *testing.T, storeNames string) *objecttest.Cluster[*Replica] {
+	return startCluster(t, storeNames, 0)
+}
+
+// StartClusterWithCache is StartCluster with the voters a and b, and c as a cache replica of capacity bytes.
+func StartClusterWithCache(t *testing.T, capacity int64) *objecttest.Cluster[*Replica] {
+	return startCluster(t, "xyz", capacity)
+}
+
+func startCluster(t *testing.T, storeNames string, cacheCapacity int64) *objecttest.Cluster[*Replica] {
 	t.Parallel()
 	cluster := objecttest.NewCluster(t, storeNames, func(replica *objecttest.Replica) *Replica {
+		var store blobstore.Store = replica.Store
+		if cacheCapacity > 0 && replica.Name == "c" {
+			cache, err := blobcache.Open(t.Context(), replica.Store.Directory, "cache-c", cacheCapacity)
+			require.NoError(t, err)
+			store, replica.Role = cache, consensus.RoleCache
+		}
 		service, err := objectsync.New(objectsync.Config{
-			Name: replica.Name, Directory: replica.Directory, State: replica.State, Git: replica.GitStore, LFS: replica.Store,
-			Network: replica.Network, Logger: replica.Logger,
+			Name: replica.Name, Directory: replica.Directory, State: replica.State, Git: replica.GitStore, LFS: store,
+			Network: replica.Network, Logger: replica.Logger, ScrubPeriod: time.Hour,
 		})
 		require.NoError(t, err)
 		return &Replica{Replica: replica, Service: service}
