@@ -42,10 +42,17 @@ func (s Script) With(words string, operands ...string) Script {
 	return s.WithArguments(arguments...)
 }
 
-// WithArguments appends arguments to the last command, unchanged.
+// WithArguments appends arguments to the last command. One that is not UTF-8, which JSON cannot hold, gets the
+// quoted form that api.DecodePath reads.
 func (s Script) WithArguments(arguments ...string) Script {
 	last := len(s) - 1
-	return append(slices.Clone(s[:last]), slices.Concat(s[last], arguments))
+	command := slices.Concat(s[last], arguments)
+	for index, argument := range command {
+		if !utf8.ValidString(argument) {
+			command[index] = strconv.Quote(argument)
+		}
+	}
+	return append(slices.Clone(s[:last]), command)
 }
 
 // WithFlag appends flag to the last command if isSet.

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,11 @@ Reason:  git push --force
 Wait:  git causal lock --wait '"a\nb"' --quiet
 Or start a branch:  git switch -c NAME --quiet`, refusal.Message)
 	require.Len(t, refusal.Remedies, 2)
+}
+
+func TestAPathThatIsNotUTF8SurvivesJSON(t *testing.T) {
+	const path = "caf\xe9.umap"
+	argument := Run("git causal lock", path)[0][3]
+	require.True(t, utf8.ValidString(argument))
+	require.Equal(t, path, api.DecodePath(argument))
 }

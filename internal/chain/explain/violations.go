@@ -2,19 +2,19 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 )
 
 // RefuseViolation renders one violation of the chain rule. link is the API form
 // of violation.Link, and lock is the file's current lock; either may be nil.
 func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) *api.Refusal {
-	name, word := FormatName(violation.Path), quotePath(violation.Path)
+	name := FormatName(violation.Path)
 	refuse := func(code api.Code, missing *api.Link, lines ...any) *api.Refusal {
 		return newFileRefusal(code, violation.Path, violation.Branch, missing, lines)
 	}
@@ -28,7 +28,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
 			DescribeLink(link),
-			"Save your version and make the branch pushable:  git causal rescue "+word, AdviseRetract(link))
+			advice.NewRemedy("Save your version and make the branch pushable", advice.Run("git causal rescue", violation.Path)), AdviseRetract(link))
 	case chain.CauseCopiesVersion:
 		return refuse(api.CodeBehind, link, describeCopiedVersion(violation, link))
 	case chain.CauseNoLock:
@@ -36,11 +36,12 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			return refuse(api.CodeNoLock, link,
 				fmt.Sprintf("%s was changed without holding its lock, by a merge that does not keep its latest version.", name),
 				DescribeLink(link),
-				"Correct the merge:  git causal merge")
+				advice.NewRemedy("Correct the merge", advice.Run("git causal merge")))
 		}
-		advice := "Lock it, then push again:  git causal lock "
+		remedy := advice.NewRemedy("Lock it, then push again", advice.Run("git causal lock", violation.Path))
 		if !utf8.ValidString(violation.Path) {
-			advice = "Its name is not UTF-8, so lock it by its quoted name, in the top directory:  git lfs lock "
+			remedy = advice.NewRemedy("Its name is not UTF-8, so lock it by its quoted name, in the top directory",
+				advice.Run("git lfs lock", violation.Path))
 		}
 		change := "changed"
 		if violation.IsDelete {
@@ -49,23 +50,23 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeNoLock, nil,
 			fmt.Sprintf("%s was %s without holding its lock.", name, change),
 			"  commit "+violation.Commit.String(),
-			advice+word)
+			remedy)
 	case chain.CauseDiscards:
 		return refuse(api.CodeDiscardsEdit, link,
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
 			DescribeLink(link),
-			"Correct the merge, keeping the later edit:  git causal merge",
-			"Or discard the edit on purpose, holding the lock:  git causal submit --overwrite")
+			advice.NewRemedy("Correct the merge, keeping the later edit", advice.Run("git causal merge")),
+			advice.NewRemedy("Or discard the edit on purpose, holding the lock", advice.Run("git causal submit --overwrite")))
 	case chain.CauseUnchosen:
 		return refuseUnchosenEdit(violation, link)
 	case chain.CauseKeyClash:
-		undoCommand := "git reset " + violation.Commit.String() + "~"
+		undoCommand := advice.Run("git reset", violation.Commit.String()+"~")
 		if violation.IsRootCommit {
-			undoCommand = "git update-ref -d HEAD"
+			undoCommand = advice.Run("git update-ref -d HEAD")
 		}
 		return refuse(api.CodeKeyClash, nil,
 			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
-			"Undo the commits from the clash on, which changes none of your files:  "+undoCommand,
+			advice.NewRemedy("Undo the commits from the clash on, which changes none of your files", undoCommand),
 			"Then rename or remove one of the two, commit, and push again.")
 	case chain.CauseWindowsName:
 		return refuseWindowsName(violation)
@@ -73,27 +74,27 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		if violation.IsMergeable {
 			return refuse(api.CodeConflictMarkers, nil,
 				name+" contains conflict markers from an unresolved merge, not an asset. Commit one version of it, and push again.",
-				"To restore the one from before that commit:  git restore --source "+violation.Commit.String()+"~ -- "+
-					shellescape.Quote(":(top,literal)"+violation.Path))
+				advice.NewRemedy("To restore the one from before that commit",
+					advice.Run("git restore --source", violation.Commit.String()+"~").With("--").WithPathspecs(violation.Path)))
 		}
 		return refuse(api.CodeConflictMarkers, nil,
 			name+" contains conflict markers from an unresolved merge, not an asset.",
 			"  commit "+violation.Commit.String(),
-			"Correct the merge, keeping the later edit:  git causal merge",
-			"Or, if that commit is no merge, take the file out of it:  git causal rescue "+word)
+			advice.NewRemedy("Correct the merge, keeping the later edit", advice.Run("git causal merge")),
+			advice.NewRemedy("Or, if that commit is no merge, take the file out of it", advice.Run("git causal rescue", violation.Path)))
 	case chain.CauseMakesMergeable:
 		return refuse(api.CodeForbidden, nil,
 			"This change to .gitattributes would make "+name+" mergeable, which only an admin may do.",
 			"Ask an admin to push the change.",
-			"Or undo your changes to the attributes:  "+restoreAttributesCommand)
+			advice.NewRemedy("Or undo your changes to the attributes", restoreAttributesCommand))
 	case chain.CauseInvalidAttributes:
 		return refuse(api.CodeInvalid, nil, name+" cannot be read: "+violation.Detail)
 	case chain.CauseNoSuchLink:
-		return refuse(api.CodeNotFound, nil, name+" has no such edit to retract.", "List its edits:  git causal log "+word)
+		return refuse(api.CodeNotFound, nil, name+" has no such edit to retract.", advice.NewRemedy("List its edits", advice.Run("git causal log", violation.Path)))
 	case chain.CauseOnTrunk:
 		return refuse(api.CodeConflict, nil,
 			name+" has this edit on the trunk, so it cannot be retracted.", DescribeLink(link),
-			"Lock the file and push the earlier content as a new edit:  git causal lock "+word)
+			advice.NewRemedy("Lock the file and push the earlier content as a new edit", advice.Run("git causal lock", violation.Path)))
 	case chain.CauseNotAuthor:
 		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", DescribeLink(link))
 	case chain.CauseSplitsMove:
@@ -101,14 +102,14 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("%s and %s are the two halves of a move, and %[2]s has a later edit.",
 				FormatName(violation.OtherPath), name),
 			DescribeLink(link),
-			"Retract that edit first:  git causal retract "+word)
+			advice.NewRemedy("Retract that edit first", advice.Run("git causal retract", violation.Path)))
 	default:
 		return refuseBranchViolation(violation)
 	}
 }
 
 // describeChangeOfMovedFile returns the lines that refuse a change which is behind a delete or a move.
-func describeChangeOfMovedFile(violation chain.Violation, link *api.Link) []string {
+func describeChangeOfMovedFile(violation chain.Violation, link *api.Link) advice.Message {
 	name, missingName := FormatName(violation.Path), FormatName(violation.MissingPath)
 	var summary string
 	switch {
@@ -122,11 +123,11 @@ func describeChangeOfMovedFile(violation chain.Violation, link *api.Link) []stri
 	default:
 		summary = name + " has a newer or retracted edit, and your change moves the file without it."
 	}
-	lines := []string{summary}
+	lines := advice.Message{summary}
 	if link.Author != "" {
 		lines = append(lines, DescribeLink(link))
 	}
-	lines = append(lines, DescribeAddedFiles(link)...)
+	lines = append(lines, DescribeAddedFiles(link))
 	if violation.MissingPath != "" {
 		lines = append(lines, fmt.Sprintf("Commit %s would also need to change %s.", violation.Commit, missingName))
 	}
@@ -136,21 +137,21 @@ func describeChangeOfMovedFile(violation chain.Violation, link *api.Link) []stri
 		lines = append(lines, FormatName(violation.OtherPath)+" would be a second copy of it.")
 	}
 	return append(lines,
-		"Save your version and make the branch pushable:  git causal rescue "+QuotePaths(paths...),
-		"Then take the newer change as a whole:  git causal lock --take "+quotePath(violation.Path))
+		advice.NewRemedy("Save your version and make the branch pushable", advice.Run("git causal rescue", paths...)),
+		advice.NewRemedy("Then take the newer change as a whole", advice.Run("git causal lock --take", violation.Path)))
 }
 
 // describeCopiedVersion explains a commit that creates a file with a version that link retracted or moved away.
-func describeCopiedVersion(violation chain.Violation, link *api.Link) []string {
-	name, word := FormatName(violation.Path), quotePath(violation.Path)
+func describeCopiedVersion(violation chain.Violation, link *api.Link) advice.Message {
+	name := FormatName(violation.Path)
 	summary := fmt.Sprintf("%s %s, and commit %s puts an old copy back.", name, DescribeDelete(link), violation.Commit)
 	if violation.IsRetracted {
 		summary = fmt.Sprintf("%s has a retracted change, and commit %s puts an old copy back.", name, violation.Commit)
 	}
-	return []string{
+	return advice.Message{
 		summary, DescribeLink(link),
-		"Take the old copy off the branch:  git causal rescue " + word,
-		"Or, if you mean to have this copy, lock it and push again:  git causal lock " + word,
+		advice.NewRemedy("Take the old copy off the branch", advice.Run("git causal rescue", violation.Path)),
+		advice.NewRemedy("Or, if you mean to have this copy, lock it and push again", advice.Run("git causal lock", violation.Path)),
 	}
 }
 
@@ -190,18 +191,17 @@ func DescribeDelete(link *api.Link) string {
 }
 
 func refuseHeldEdit(violation chain.Violation, missing *api.Link, lock *api.Lock) *api.Refusal {
-	lines := []string{fmt.Sprintf("%s is locked by %s.", FormatName(violation.Path), violation.Holder)}
+	lines := advice.Message{fmt.Sprintf("%s is locked by %s.", FormatName(violation.Path), violation.Holder)}
 	if lock != nil {
 		lines[0] = describeLock(lock)
 	}
-	word := quotePath(violation.Path)
 	if missing == nil {
-		lines = append(lines, "Wait for the lock, then try again:  git causal lock --wait "+word)
+		lines = append(lines, advice.NewRemedy("Wait for the lock, then try again", advice.Run("git causal lock --wait", violation.Path)))
 	} else {
 		lines = append(lines, "It also has a newer edit that your change is not based on.", DescribeLink(missing))
 	}
 	if !violation.Commit.IsZero() {
-		lines = append(lines, "Save your version and make the branch pushable:  git causal rescue "+word)
+		lines = append(lines, advice.NewRemedy("Save your version and make the branch pushable", advice.Run("git causal rescue", violation.Path)))
 	}
 	refusal := newFileRefusal(api.CodeHeld, violation.Path, violation.Branch, missing, lines)
 	refusal.Lock = lock
@@ -209,14 +209,14 @@ func refuseHeldEdit(violation chain.Violation, missing *api.Link, lock *api.Lock
 }
 
 func refuseBranchViolation(violation chain.Violation) *api.Refusal {
-	refuse := func(code api.Code, lines ...string) *api.Refusal {
+	refuse := func(code api.Code, lines ...any) *api.Refusal {
 		return newFileRefusal(code, "", violation.Branch, nil, lines)
 	}
 	switch violation.Cause {
 	case chain.CauseForcedTrunk:
 		return refuse(api.CodeConflict,
 			fmt.Sprintf("Branch %s is the trunk of scope %s, and refuses forced updates.", violation.Branch, violation.Scope),
-			fmt.Sprintf("Build on its last tip:  git fetch origin %[1]s && git merge %[1]s", violation.Commit))
+			advice.NewRemedy("Build on its last tip", advice.Run("git fetch origin", violation.Commit.String()), advice.Run("git merge", violation.Commit.String())))
 	case chain.CauseDeletedTrunk:
 		return refuseTrunkDeletion(violation)
 	case chain.CauseAmbiguousScope:
@@ -230,7 +230,7 @@ func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 	case chain.CauseNoDefaultBranch:
 		return refuse(api.CodeConflict,
 			fmt.Sprintf("This repository has no branch %s yet, and it must come first.", api.DefaultBranch),
-			fmt.Sprintf("Push your work there:  git push origin %s", shellescape.Quote(violation.Branch+":"+api.DefaultBranch)))
+			advice.NewRemedy("Push your work there", advice.Run("git push origin", violation.Branch+":"+api.DefaultBranch)))
 	default:
 		return refuse(api.CodeInvalid, fmt.Sprintf("Branch %s cannot join scope %q: %s", violation.Branch, violation.Scope, violation.Detail))
 	}
@@ -240,7 +240,7 @@ func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
 	return newFileRefusal(api.CodeMissingObject, path, "", nil,
 		fmt.Sprintf("%s points to LFS object %s, which is missing on the server.", FormatName(path), objectID),
-		"Upload it, then push again:  git lfs push --object-id origin "+objectID)
+		advice.NewRemedy("Upload it, then push again", advice.Run("git lfs push --object-id origin", objectID)))
 }
 
 // RefuseOverlap refuses a submit that changes a file which also changed on the branch.
@@ -259,7 +259,8 @@ func DescribeRetractor(user string) string {
 }
 
 // restoreAttributesCommand commits the default branch's version of every attributes file.
-const restoreAttributesCommand = "git fetch origin && git restore --source origin/" + api.DefaultBranch +
-	" --staged --worktree -- " + attributesPathspec + " && git commit -m 'Restore the attributes' -- " + attributesPathspec
+var restoreAttributesCommand = slices.Concat(advice.Run("git fetch origin"),
+	advice.Run("git restore --source origin/"+api.DefaultBranch+" --staged --worktree --", attributesPathspec),
+	advice.Run("git commit -m", "Restore the attributes").With("--", attributesPathspec))
 
-const attributesPathspec = "':(top,glob)**/.gitattributes'"
+const attributesPathspec = ":(top,glob)**/.gitattributes"
