@@ -3,6 +3,7 @@ package artist_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestCommandsOnATerminalDownloadBeforeTheCheckout(t *testing.T) {
 		tracePath := t.TempDir() + "/trace"
 		a.Run("env", "GIT_TRACE="+tracePath, script, "--quiet", "--return", "--command", "git causal "+arguments, "/dev/null")
 		trace := a.Run("cat", tracePath)
-		require.Contains(t, trace, "filter-process")
+		require.Contains(t, trace, "git-causal "+strings.Fields(arguments)[0])
 		require.NotContains(t, trace, "objects/batch")
 	}
 	alice := artist{studio.cluster.NewUserShell("alice"), t}

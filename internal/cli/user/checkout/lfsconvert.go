@@ -3,7 +3,8 @@ package checkout
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -11,7 +12,6 @@ import (
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -46,7 +46,9 @@ func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []g
 		case isPointer:
 			converted[index].ID, err = storeLFSContent(ctx, repo, pointerFile)
 		default:
-			converted[index].ID, _, err = storeOutput(ctx, repo, "--path="+file.Path, repo.Git, "cat-file", "blob", file.ID.String())
+			converted[index].ID, err = storeOutput(ctx, repo, "--path="+file.Path, func(output *os.File) error {
+				return repo.Git.WithStreams(nil, output).Run(ctx, "cat-file", "blob", file.ID.String())
+			})
 		}
 		if err != nil {
 			return nil, err
@@ -75,32 +77,33 @@ func readEffectiveAttributes(ctx context.Context, repo *gitrepo.Repository, path
 
 // storeLFSContent stores the object that file points to as a blob.
 func storeLFSContent(ctx context.Context, repo *gitrepo.Repository, file lfsfiles.PointerFile) (oid.ID, error) {
-	pointer, err := repo.Objects.ReadBlob(file.ID)
+	if err := lfsfiles.DownloadFiles(ctx, repo, []lfsfiles.PointerFile{file}); err != nil {
+		return oid.Zero, err
+	}
+	return storeOutput(ctx, repo, "--no-filters", func(output *os.File) error {
+		if !file.HasExtensions {
+			return lfsfiles.GetLFSStore(repo).WriteObject(ctx, file.Pointer, output, nil)
+		}
+		return lfsfiles.ReadContent(ctx, repo, file.ID, math.MaxInt64, func(content io.Reader) error {
+			_, err := io.Copy(output, content)
+			return err
+		})
+	})
+}
+
+// storeOutput stores what fill writes as a blob. filterOption is an option of "git hash-object".
+func storeOutput(ctx context.Context, repo *gitrepo.Repository, filterOption string, fill func(*os.File) error) (oid.ID, error) {
+	output, err := os.CreateTemp(repo.GitDirectory, "causal-blob-")
 	if err != nil {
 		return oid.Zero, err
 	}
-	id, size, err := storeOutput(ctx, repo, "--no-filters", lfsfiles.WithSmudge(repo.Git).WithInput(string(pointer)), "lfs", "smudge", "--", file.Path)
-	if err == nil && !file.AcceptsSize(size) {
-		err = fmt.Errorf("git-lfs wrote %d bytes of %q; expected %d", size, file.Path, file.Pointer.Size)
-	}
-	return id, err
-}
-
-// storeOutput stores the output of a Git command as a blob, and returns the output's size. filterOption is an option of "git hash-object".
-func storeOutput(ctx context.Context, repo *gitrepo.Repository, filterOption string, git gitcli.Runner, arguments ...string) (oid.ID, int64, error) {
-	output, err := os.CreateTemp(repo.GitDirectory, "causal-blob-")
-	if err != nil {
-		return oid.Zero, 0, err
-	}
 	defer os.Remove(output.Name())
-	runError := git.WithStreams(nil, output).Run(ctx, arguments...)
-	info, err := output.Stat()
-	if err := errors.Join(runError, err, output.Close()); err != nil {
-		return oid.Zero, 0, err
+	if err := errors.Join(fill(output), output.Close()); err != nil {
+		return oid.Zero, err
 	}
 	ids, err := gitrepo.ReadIDs(ctx, repo.Git, "hash-object", "-w", filterOption, "--", output.Name())
 	if err != nil {
-		return oid.Zero, 0, err
+		return oid.Zero, err
 	}
-	return ids[0], info.Size(), nil
+	return ids[0], nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -43,16 +44,20 @@ func prepareFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		return nil, err
 	}
 	var contentFiles []lfsfiles.PointerFile
+	var contentSize int64
 	for _, file := range files {
 		if pointer, _ := lfspointer.Parse(file.pointerFile); file.isLFS {
 			contentFiles = append(contentFiles, lfsfiles.PointerFile{File: file.File, Pointer: pointer})
+			contentSize += pointer.Size
 		}
 	}
 	_ = lfsfiles.DownloadFiles(ctx, repo, contentFiles) // Git LFS tries the rest, and then fails or writes placeholders, as it is configured.
+	progress, finish := lfsfiles.StartProgress(repo, "Writing files", contentSize)
 	failures := make([]error, len(files))
 	worktree.RunInParallel(len(files), func(position int) {
-		failures[position] = writeWithoutGit(ctx, repo, &files[position], write.sourcePaths, destination)
+		failures[position] = writeWithoutGit(ctx, repo, &files[position], write.sourcePaths, destination, progress)
 	})
+	finish()
 	if position := slices.IndexFunc(failures, func(err error) bool { return err != nil }); position >= 0 {
 		return nil, fmt.Errorf("write %q: %w", files[position].Path, failures[position])
 	}
@@ -112,7 +117,9 @@ func describeFiles(repo *gitrepo.Repository, write treeWrite) (files []preparedF
 }
 
 // writeWithoutGit sets file.isWritten if it writes the file. It creates no symbolic link, so no later write can leave destination.
-func writeWithoutGit(ctx context.Context, repo *gitrepo.Repository, file *preparedFile, sourcePaths map[string]string, destination worktree.Worktree) error {
+func writeWithoutGit(
+	ctx context.Context, repo *gitrepo.Repository, file *preparedFile, sourcePaths map[string]string, destination worktree.Worktree, progress io.Writer,
+) error {
 	store, absolutePath := lfsfiles.GetLFSStore(repo), filepath.Join(destination.Root, filepath.FromSlash(file.Path))
 	pointer, _ := lfspointer.Parse(file.pointerFile)
 	source := sourcePaths[file.Path]
@@ -130,7 +137,7 @@ func writeWithoutGit(ctx context.Context, repo *gitrepo.Repository, file *prepar
 		return err
 	}
 	created, err := output.Stat()
-	if err = errors.Join(err, store.WriteObject(ctx, pointer, output, nil), output.Close()); errors.Is(err, lfsstore.ErrCorruptObject) {
+	if err = errors.Join(err, store.WriteObject(ctx, pointer, output, progress), output.Close()); errors.Is(err, lfsstore.ErrCorruptObject) {
 		file.isWritten = false
 		return errors.Join(os.Remove(absolutePath), store.RemoveObject(pointer)) // Git LFS downloads it again.
 	} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,18 +26,21 @@ func GetLFSStore(repo *gitrepo.Repository) lfsstore.Store {
 	return lfsstore.New(repo.CommonDirectory, repo.Config.Get("lfs.storage"))
 }
 
+// StartProgress is repo.StartProgress, or shows nothing if that is unset.
+func StartProgress(repo *gitrepo.Repository, label string, totalSize int64) (counter io.Writer, finish func()) {
+	if repo.StartProgress == nil {
+		return io.Discard, func() {}
+	}
+	return repo.StartProgress(label, totalSize)
+}
+
 // PointerFile is a version of a file whose blob is an LFS pointer.
 type PointerFile struct {
 	gitrepo.File
 	Pointer lfspointer.Pointer
-	// BlobSize is the size of the pointer file itself.
-	BlobSize int64
 	// HasExtensions reports that Pointer.Size is not the size of the working file. See lfspointer.HasExtensions.
 	HasExtensions bool
 }
-
-// AcceptsSize reports whether a checkout of the file's content can have size bytes.
-func (f PointerFile) AcceptsSize(size int64) bool { return f.HasExtensions || size == f.Pointer.Size }
 
 // SelectPointerFiles returns those of files whose blobs are in the clone and are pointers, in the same order.
 func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]PointerFile, error) {
@@ -54,7 +58,7 @@ func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []g
 			return nil, err
 		}
 		if pointer, isPointer := lfspointer.Parse(content); isPointer && pointer.Size > 0 {
-			selected = append(selected, PointerFile{file, pointer, int64(len(content)), lfspointer.HasExtensions(content)})
+			selected = append(selected, PointerFile{file, pointer, lfspointer.HasExtensions(content)})
 		}
 	}
 	return selected, nil

@@ -3,8 +3,10 @@ package lfsstore
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -62,7 +64,24 @@ func (s Store) ReceiveObject(ctx context.Context, pointer lfspointer.Pointer, co
 	if err != nil {
 		return err
 	}
-	return receiveInto(file)
+	if err := receiveInto(file); err != nil {
+		return err
+	}
+	if info, err := os.Stat(s.GetPath(pointer)); err == nil {
+		receivedObjects.Store(s.GetPath(pointer), info)
+	}
+	return nil
+}
+
+// receivedObjects maps the path of each large object that this process has received, and so verified, to its
+// fs.FileInfo. That saves the WriteObject which follows a download a second hash.
+var receivedObjects sync.Map
+
+// consumeVerification reports, once for each download, that the object in file is unchanged since then.
+func consumeVerification(file *os.File) bool {
+	received, isReceived := receivedObjects.LoadAndDelete(file.Name())
+	current, err := file.Stat()
+	return isReceived && err == nil && isUnchanged(received.(fs.FileInfo), current)
 }
 
 // RemoveExpiredDownloads deletes the incomplete downloads that nothing has resumed for incompleteLifetime.

@@ -2,16 +2,21 @@ package lfsstore_test
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/git/lfspointer"
@@ -124,4 +129,39 @@ func TestWriteObjectRefusesCorruptObject(t *testing.T) {
 	require.NoError(t, writeObject())
 	require.NoError(t, store.RemoveObject(cleaned.Pointer))
 	require.ErrorIs(t, writeObject(), fs.ErrNotExist)
+}
+
+func TestReceiveObjectResumesOnWhatAFailedCallHasLeft(t *testing.T) {
+	content := generateContent(2 << 20)
+	hashed, err := lfsstore.HashFile(t.Context(), writeWorkingFile(t, content), nil)
+	require.NoError(t, err)
+	store, pointer := lfsstore.New(t.TempDir(), ""), hashed.Pointer
+	require.ErrorIs(t, store.ReceiveObject(t.Context(), pointer, func(file *os.File) error {
+		_, err := file.Write(content[:1000])
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	}), io.ErrUnexpectedEOF)
+	require.False(t, store.HasObject(pointer))
+
+	var receivers errgroup.Group
+	var callCount atomic.Int64
+	for range 4 {
+		receivers.Go(func() error {
+			return store.ReceiveObject(t.Context(), pointer, func(file *os.File) error {
+				callCount.Add(1)
+				prefix, readError := io.ReadAll(file)
+				assert.Len(t, prefix, 1000)
+				_, err := file.Write(content[len(prefix):])
+				return errors.Join(readError, err)
+			})
+		})
+	}
+	require.NoError(t, receivers.Wait())
+	require.EqualValues(t, 1, callCount.Load())
+	output, err := os.Create(filepath.Join(t.TempDir(), "asset.bin"))
+	require.NoError(t, err)
+	defer output.Close()
+	require.NoError(t, store.WriteObject(t.Context(), pointer, output, nil))
+	written, err := os.ReadFile(output.Name())
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, written))
 }

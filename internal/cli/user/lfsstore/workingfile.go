@@ -59,7 +59,7 @@ func (s Store) AddFile(ctx context.Context, path string, progress io.Writer) (Cl
 	return cleaned, s.moveIntoStore(temporary.Name(), cleaned.Pointer)
 }
 
-// WriteObject copies pointer's object to destination, which is empty, and verifies it meanwhile.
+// WriteObject copies pointer's object to destination, which is empty, and verifies it meanwhile unless it was just downloaded.
 // The bytes are also written to progress, unless that is nil. After an error, destination must be discarded.
 func (s Store) WriteObject(ctx context.Context, pointer lfspointer.Pointer, destination *os.File, progress io.Writer) error {
 	if pointer.Size == 0 {
@@ -70,7 +70,12 @@ func (s Store) WriteObject(ctx context.Context, pointer lfspointer.Pointer, dest
 		return err
 	}
 	defer file.Close()
-	actual, err := hashContent(ctx, &copyingReader{source: file, destination: destination, readFrom: file}, pointer.Size, progress)
+	content := &copyingReader{source: file, destination: destination, readFrom: file}
+	if consumeVerification(file) {
+		_, err := io.CopyBuffer(cancelableWriter{ctx, cmp.Or(progress, io.Discard)}, content, make([]byte, 1<<20))
+		return err
+	}
+	actual, err := hashContent(ctx, content, pointer.Size, progress)
 	if err == nil && actual != pointer {
 		return fmt.Errorf("%w: %s does not have that SHA-256 and %d bytes", ErrCorruptObject, file.Name(), pointer.Size)
 	}

@@ -3,7 +3,6 @@ package output
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -12,27 +11,21 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/vbauerster/mpb/v8"
-	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/notice"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/shell"
-	"causal.example/causal/internal/timing"
 )
 
 const (
-	// progressInterval is the time before a transfer first shows its progress, and between updates.
+	// progressInterval is the time before a transfer first shows its progress.
 	progressInterval = 400 * time.Millisecond
 	// maxFileNotices bounds the notices of one kind that name a file, in text. JSON has all.
 	maxFileNotices = 5
@@ -44,6 +37,7 @@ const (
 
 // Printer writes a command's output. It implements notice.Reporter.
 type Printer struct {
+	meters         meters
 	Stdout, stderr io.Writer
 	IsJSON         bool
 	isTerminal     bool
@@ -112,53 +106,6 @@ func (p *Printer) GetTerminal() io.Writer {
 		return nil
 	}
 	return p.stderr
-}
-
-// byteCounter counts what is written to it, from any goroutine.
-type byteCounter struct{ atomic.Int64 }
-
-func (c *byteCounter) Write(data []byte) (int, error) {
-	c.Add(int64(len(data)))
-	return len(data), nil
-}
-
-// StartTransfer shows a percentage on a terminal, after progressInterval.
-func (p *Printer) StartTransfer(label string, totalSize int64) (counter io.Writer, finish func()) {
-	if !p.isTerminal || totalSize == 0 {
-		return io.Discard, func() {}
-	}
-	var transferred byteCounter
-	var drawing sync.WaitGroup
-	ctx, cancel := context.WithCancel(context.Background())
-	drawing.Go(func() {
-		erase := ""
-		for timing.Sleep(ctx, progressInterval) {
-			// A retry sends some bytes twice.
-			size := min(transferred.Load(), totalSize)
-			erase = gitcli.EraseLine
-			fmt.Fprintf(p.stderr, "%s%s: %d%% (%s of %s)", erase, label, 100*size/totalSize,
-				humanize.Bytes(uint64(size)), humanize.Bytes(uint64(totalSize)))
-		}
-		fmt.Fprint(p.stderr, erase)
-	})
-	return &transferred, func() {
-		cancel()
-		drawing.Wait()
-	}
-}
-
-// StartSpinner shows a spinner on a terminal, from minSpinnerFiles files on.
-func (p *Printer) StartSpinner(label string, fileCount int) (finish func()) {
-	if !p.isTerminal || fileCount < minSpinnerFiles {
-		return func() {}
-	}
-	progress := mpb.New(mpb.WithOutput(p.stderr))
-	spinner := progress.AddSpinner(0, mpb.BarWidth(1),
-		mpb.PrependDecorators(decor.Name(fmt.Sprintf("%s %d files", label, fileCount))), mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO)))
-	return func() {
-		spinner.Abort(true)
-		progress.Wait()
-	}
 }
 
 // printJSON writes value, a struct with fields, on one line with the pending notices.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/attributes"
@@ -199,7 +200,9 @@ func (h fileHasher) hashFile(ctx context.Context, file *WorkingFile) error {
 			clean = lfsfiles.GetLFSStore(h.repo).AddFile
 		}
 		var cleaned lfsstore.CleanedFile
-		cleaned, err = clean(ctx, absolutePath, nil)
+		progress, finish := lfsfiles.StartProgress(h.repo, "Reading "+explain.FormatName(file.Path), info.Size())
+		cleaned, err = clean(ctx, absolutePath, progress)
+		finish()
 		if file.unwrittenBlob = append([]byte{}, cleaned.Blob...); !cleaned.IsPlaceholder {
 			pointer = cleaned.Blob
 		}
