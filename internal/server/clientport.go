@@ -150,11 +150,11 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return "this replica's storage has stalled"
 	case needsQuorum && status.Degradation.Cause != "":
 		return "this replica is degraded: " + status.Degradation.Description
-	case r.objects.HasDetachedObjectDirectory():
+	case r.objects.Directories.HasDetachedObjectDirectory():
 		return "an object directory of this replica was unmounted or replaced: mount it and restart the replica"
-	case r.objects.IsFillingStore(ctx):
+	case r.objects.LFS.IsFillingStore(ctx):
 		return "this replica is filling its new LFS store"
-	case needsQuorum && r.objects.HasOldObjectDirectory():
+	case needsQuorum && r.objects.Directories.HasOldObjectDirectory():
 		return "this replica is refilling an object directory that is older than its log"
 	}
 	if needsQuorum {

@@ -13,7 +13,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/objectgc"
 )
 
 // digestDisplayLength is the number of digits of a digest that a table shows.
@@ -86,7 +86,7 @@ func newGCCommand() *cobra.Command {
 			}
 			return printGCReport(command, report)
 		})
-	command.Flags().DurationVar(&gracePeriod, "grace", objectsync.DefaultGracePeriod, "keep unreferenced objects that are newer than this `DURATION`")
+	command.Flags().DurationVar(&gracePeriod, "grace", objectgc.DefaultGracePeriod, "keep unreferenced objects that are newer than this `DURATION`")
 	remote.addFlags(command)
 	return command
 }

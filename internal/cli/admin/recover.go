@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/server/recovery"
 )
@@ -101,7 +102,7 @@ func printPossibleLosses(output io.Writer, report recovery.Report) {
 	for _, absent := range report.Absent {
 		for _, ref := range absent.Refs {
 			name := ref.Name
-			if strings.HasPrefix(name, objectsync.RetiredPrefix) {
+			if strings.HasPrefix(name, gitsync.RetiredPrefix) {
 				name = "a deleted or rewritten ref"
 			}
 			fmt.Fprintf(output, "Absent: Git object %s, the tip of %s in repository %s\n",

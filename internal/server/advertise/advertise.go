@@ -8,7 +8,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/provisional"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/storage/state"
@@ -43,8 +43,8 @@ func (s *Service) AdvertiseRefs(
 	isListed := func(refName string) bool {
 		return (isSelected == nil || isSelected(refName) || refName == refname.DefaultBranch && isSelected("HEAD")) && !refname.IsPrivate(refName)
 	}
-	listRefs := func() (*objectsync.RefList, error) {
-		return s.Objects.ListSelectedRefs(ctx, request.Repository, isListed)
+	listRefs := func() (*gitsync.RefList, error) {
+		return s.Objects.Git.ListSelectedRefs(ctx, request.Repository, isListed)
 	}
 	// The reply must have every edit before the contact, so it is listed afterwards. This tells whether it will.
 	isContact := service == gitproto.UploadPack && (!advertisement.IsStale || isReplayBlocked)
@@ -70,9 +70,9 @@ func (s *Service) AdvertiseRefs(
 	if err != nil {
 		return nil, err
 	}
-	var committed *objectsync.RefList
+	var committed *gitsync.RefList
 	if service == gitproto.ReceivePack && !advertisement.IsStale {
-		committed, err = s.Objects.ListRefsForPush(ctx, request.Repository)
+		committed, err = s.Objects.Git.ListRefsForPush(ctx, request.Repository)
 	} else {
 		committed, err = listRefs()
 	}
@@ -93,9 +93,9 @@ func (s *Service) AdvertiseRefs(
 	advertisement.StaleRefs = listStaleRefs(provisional, committed.OutdatedRefs)
 	if isCutOff {
 		advertisement.StaleRefs = []string{api.StaleMarkAllRefs}
-		served, err = s.Objects.SelectCompleteTips(ctx, request.Repository, served, isListed)
+		served, err = s.Objects.Git.SelectCompleteTips(ctx, request.Repository, served, isListed)
 	} else if service == gitproto.UploadPack {
-		err = s.Objects.RecordListing(request.Repository, isListed)
+		err = s.Objects.Git.RecordListing(request.Repository, isListed)
 	}
 	if err != nil {
 		return nil, evaluation.ConvertError(err)
@@ -119,7 +119,7 @@ func recordFetch(current *evaluation.Session) {
 
 // omitOutdatedTips deletes from tips those that lack the committed tip of their branch.
 func (s *Service) omitOutdatedTips(name string, committed reflist.List, tips map[string]oid.ID) error {
-	repository, err := s.Objects.GetRepository(name)
+	repository, err := s.Objects.Git.GetRepository(name)
 	if err != nil {
 		return err
 	}
@@ -141,9 +141,9 @@ func (s *Service) omitOutdatedTips(name string, committed reflist.List, tips map
 
 // addProvisionalTips returns committed with the tips that their branch does not contain yet.
 func (s *Service) addProvisionalTips(name string, committed reflist.List, tips map[string]oid.ID) (reflist.List, error) {
-	repository, err := s.Objects.GetRepository(name)
+	repository, err := s.Objects.Git.GetRepository(name)
 	if err != nil {
 		return committed, err
 	}
-	return objectsync.AddProvisionalTips(repository, committed, tips)
+	return gitsync.AddProvisionalTips(repository, committed, tips)
 }

@@ -33,7 +33,7 @@ func (s *Service) ListMissingRevisions(
 	readView := func(ctx context.Context, read func(*state.View) error) (isStale bool, err error) {
 		isStale = s.Database.ReadBarrier(ctx) != nil
 		// The store then has every tip as of the barrier, so a commit that it has not received was not accepted.
-		refs, err := s.Objects.ListServableRefs(ctx, request.Repository)
+		refs, err := s.Objects.Git.ListServableRefs(ctx, request.Repository)
 		if err == nil && isReplayBlocked {
 			err = s.omitOutdatedTips(request.Repository, refs.List, servedTips)
 		}

@@ -32,7 +32,7 @@ func (s *Service) DescribeStaleTips(ctx context.Context, repository string) (str
 		return "", nil
 	}
 	tips := provisional.CollectTips(entries)
-	refs, err := s.Objects.ListLocalRefs(ctx, repository)
+	refs, err := s.Objects.Git.ListLocalRefs(ctx, repository)
 	if err == nil && s.Provisional.IsReplayBlocked(entries) {
 		err = s.omitOutdatedTips(repository, refs.List, tips)
 	}
@@ -53,7 +53,7 @@ func (s *Service) DescribeStaleTips(ctx context.Context, repository string) (str
 // RecordAcknowledgements keeps this replica from later serving a branch without the commit that commands have pushed to it.
 func (s *Service) RecordAcknowledgements(repository string, commands []gitproto.Command) {
 	for _, command := range commands {
-		s.Objects.RecordAcknowledgement(repository, refname.GetTarget(command), command.New)
+		s.Objects.Git.RecordAcknowledgement(repository, refname.GetTarget(command), command.New)
 	}
 }
 
@@ -66,7 +66,7 @@ func (s *Service) ConfirmAncestry(ctx context.Context, request evaluation.Reques
 	if err := s.Evaluator.Authorize(ctx, request, state.RoleRead); err != nil {
 		return confirmed, err
 	}
-	repository, err := s.Objects.GetRepository(request.Repository)
+	repository, err := s.Objects.Git.GetRepository(request.Repository)
 	if err != nil {
 		return confirmed, evaluation.ConvertError(err)
 	}

@@ -20,7 +20,8 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -104,7 +105,7 @@ func (s *Service) openCommit(ctx context.Context, request Request, revision stri
 // convertError turns the errors of the object stores that a user can act on into refusals.
 func convertError(err error) error {
 	switch {
-	case errors.Is(err, objectsync.ErrUnavailable), errors.Is(err, objectsync.ErrNoLFSCopy):
+	case errors.Is(err, peerset.ErrUnavailable), errors.Is(err, lfssync.ErrNoLFSCopy):
 		return api.Refusef(api.CodeUnavailable, "This replica lacks that version, and no replica that it can reach has it.")
 	case errors.Is(err, gitstore.ErrMissingObject), errors.Is(err, blobstore.ErrNotFound):
 		return api.Refusef(api.CodeNotFound, "This repository does not have that version.")

@@ -46,7 +46,7 @@ type ReplicateFunc func(*state.Database, *objectsync.Service) error
 // New returns the Evaluator of the replica that getStatus describes.
 func New(database *state.Database, objects *objectsync.Service, getStatus func() consensus.Status) *Evaluator {
 	return &Evaluator{Database: database, Objects: objects, replicaData: replicaData{
-		LocalObjects: objects, GetStatus: getStatus,
+		LocalObjects: objects.GetGitAndLFS(), GetStatus: getStatus,
 		callReplicate: func(replicate ReplicateFunc) error { return replicate(database, objects) },
 	}}
 }

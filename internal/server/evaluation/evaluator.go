@@ -6,7 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -89,7 +89,7 @@ func ConvertError(err error) error {
 		return err
 	case errors.Is(err, gitstore.ErrInvalid):
 		return api.Refusef(api.CodeInvalid, "%v", err)
-	case errors.Is(err, objectsync.ErrUnavailable):
+	case errors.Is(err, peerset.ErrUnavailable):
 		return state.RefuseWithoutQuorum(err)
 	case errors.Is(err, gitstore.ErrMissingObject):
 		return api.Refusef(api.CodeUnavailable, "This replica cannot answer until a peer supplies data: %v. Nothing was changed.", err)

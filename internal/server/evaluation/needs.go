@@ -14,7 +14,9 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/panics"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/gitsync"
+	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -23,11 +25,11 @@ import (
 // An evaluation holds a view, and may hold a branch's sequencer, so it never waits for a peer: a session has
 // only LocalObjects. It ends with a *needError instead. SupplyNeeds then asks the peers, and evaluates again.
 
-// LocalObjects are the methods of objectsync.Service that contact no peer.
+// localObjects are the methods of gitsync.Service and lfssync.Service that contact no peer.
 type localObjects interface {
 	GetRepository(name string) (*gitstore.Repository, error)
 	HasReceivedObject(ctx context.Context, name string, id oid.ID) (bool, error)
-	ListLocalRefs(ctx context.Context, name string) (*objectsync.RefList, error)
+	ListLocalRefs(ctx context.Context, name string) (*gitsync.RefList, error)
 	ServeCompleteTip(ctx context.Context, name, refName string, servableTip oid.ID) (oid.ID, error)
 	OpenStoredLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error)
 	ConfirmLocalLFS(ctx context.Context, repository string, objects []blobstore.Object) ([]blobstore.Object, error)
@@ -137,10 +139,10 @@ func (s *Evaluator) askPeers(ctx context.Context, request *Request, need *needEr
 	answers := request.OpenAnswers()
 	switch {
 	case !need.gitObject.IsZero():
-		answers.gitErrors[need.gitObject] = s.Objects.EnsureObjects(ctx, request.Repository, need.gitObject)
+		answers.gitErrors[need.gitObject] = s.Objects.Git.EnsureObjects(ctx, request.Repository, need.gitObject)
 		return nil
 	case need.unconfirmed != nil:
-		missing, err := s.Objects.ConfirmLFS(ctx, request.Repository, need.gcEpoch, need.unconfirmed)
+		missing, err := s.Objects.LFS.ConfirmLFS(ctx, request.Repository, need.gcEpoch, need.unconfirmed)
 		if err == nil {
 			answers.AddConfirmation(need.gcEpoch, need.unconfirmed, missing)
 		}
@@ -175,8 +177,8 @@ func (s *Evaluator) FetchLFSContents(ctx context.Context, repository string, nee
 // fetchLFSContent returns nil for an object that was never uploaded, or that every replica has
 // lost. An object that may be elsewhere is an error, because a move is stored from these bytes.
 func (s *Evaluator) fetchLFSContent(ctx context.Context, repository string, needed LFSContent) ([]byte, error) {
-	content, _, err := s.Objects.OpenLFS(ctx, repository, needed.Id)
-	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, objectsync.ErrNoLFSCopy) && s.reachesAllReplicas() {
+	content, _, err := s.Objects.LFS.OpenLFS(ctx, repository, needed.Id)
+	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, lfssync.ErrNoLFSCopy) && s.reachesAllReplicas() {
 		return nil, nil
 	}
 	if err != nil {
@@ -214,7 +216,7 @@ func (s *Session) requireGitObject(id oid.ID) error {
 	case !isAnswered:
 		return &needError{gitObject: id}
 	case err == nil:
-		return fmt.Errorf("%w: Git object %s was removed after its pull", objectsync.ErrUnavailable, id)
+		return fmt.Errorf("%w: Git object %s was removed after its pull", peerset.ErrUnavailable, id)
 	}
 	return err
 }
@@ -248,7 +250,7 @@ func BatchLFSNeeds[Result any](s *Session, compute func() (Result, error)) (Resu
 	return result, err
 }
 
-// RequireConfirmedLFS has the result of objectsync.Service.ConfirmLFS.
+// RequireConfirmedLFS has the result of lfssync.Confirmer.ConfirmLFS.
 func (s *Session) RequireConfirmedLFS(
 	gcEpoch uint64, objects []blobstore.Object,
 ) (missing []blobstore.Object, err error) {

@@ -33,5 +33,5 @@ func (h *Handler) refuseIfDegraded(call *exchange, row route) error {
 // lacksRoomForReplay reports whether this replica serves older tips of repository than the others, and refuses
 // pushes to them, until its disk has room.
 func (h *Handler) lacksRoomForReplay(repository string) bool {
-	return h.config.Repo.Provisional.CountProvisionalPushes() > 0 && h.config.Repo.Provisional.HasProvisionalTips(repository) && !h.config.Objects.HasSpaceForPacks(repository)
+	return h.config.Repo.Provisional.CountProvisionalPushes() > 0 && h.config.Repo.Provisional.HasProvisionalTips(repository) && !h.config.Objects.Git.HasSpaceForPacks(repository)
 }

@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/lfswire"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/blobstore/blobcodec"
 	"causal.example/causal/internal/storage/diskspace"
@@ -36,7 +36,7 @@ var publicErrors = []struct {
 	{lfswire.ErrBusy, api.CodeConflict},
 	{blobstore.ErrNotFound, api.CodeNotFound},
 	{blobstore.ErrNoConditionalPut, api.CodeUnavailable},
-	{objectsync.ErrUnavailable, api.CodeUnavailable},
+	{peerset.ErrUnavailable, api.CodeUnavailable},
 }
 
 // convertError returns what the client is told about err. It logs an

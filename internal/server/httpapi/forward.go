@@ -48,7 +48,7 @@ func (h *Handler) serveForwarded(writer http.ResponseWriter, request *http.Reque
 // findSubstitute returns the peer that must answer call, if any. Only this replica can judge a request that may
 // have waited through its outage.
 func (h *Handler) findSubstitute(call *exchange, row route) (_ peer.Address, isFound bool) {
-	substitute, isFound := h.config.Objects.FindSubstitute(call.repository)
+	substitute, isFound := h.config.Objects.Git.FindSubstitute(call.repository)
 	return substitute, isFound && forwardablePatterns[row.pattern] && call.ctx.Value(forwardedKey{}) == nil &&
 		call.getParameter("service") != string(gitproto.ReceivePack) && !call.arrival.MayHaveWaited() && !h.readsProvisionalTips(call, row)
 }
@@ -101,7 +101,7 @@ func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address) (res
 			return err
 		}
 		request.Header, request.Host, request.ContentLength = call.request.Header.Clone(), call.request.Host, call.request.ContentLength
-		response, err = h.config.Objects.SendPeerRequest(address, request) //nolint:bodyclose // forwardRequest closes it.
+		response, err = h.config.Objects.Peers.SendPeerRequest(address, request) //nolint:bodyclose // forwardRequest closes it.
 		if err == nil && response.StatusCode == http.StatusInsufficientStorage {
 			return errors.Join(errSubstituteFull, response.Body.Close())
 		}
@@ -111,7 +111,7 @@ func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address) (res
 	switch {
 	case err != nil:
 	case len(body) <= maxSmallBodySize:
-		substitute, err = h.config.Objects.TrySubstitutes(call.ctx, substitute, func(address peer.Address) error {
+		substitute, err = h.config.Objects.Git.TrySubstitutes(call.ctx, substitute, func(address peer.Address) error {
 			return send(address, bytes.NewReader(body))
 		})
 	default:

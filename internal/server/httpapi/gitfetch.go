@@ -162,7 +162,7 @@ func (h *Handler) runUploadPack(
 	call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, body []byte, output io.Writer,
 ) error {
 	if fetch.IncludesTags {
-		if err := h.config.Objects.SyncMirroredTags(call.ctx, call.repository); err != nil {
+		if err := h.config.Objects.Git.SyncMirroredTags(call.ctx, call.repository); err != nil {
 			return err
 		}
 	}
@@ -182,7 +182,7 @@ func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (g
 		HasDepthOne: fetch.HasDepthOne, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
 	}
 	if fetch.IncludesTags {
-		refs, err := h.config.Objects.ListLocalRefs(call.ctx, call.repository)
+		refs, err := h.config.Objects.Git.ListLocalRefs(call.ctx, call.repository)
 		if err != nil {
 			return selection, err
 		}
@@ -254,12 +254,12 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 // prepareFetch makes the Git directory able to answer fetch.
 func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*gitstore.Repository, error) {
 	objects := h.config.Objects
-	err := objects.EnsureObjects(call.ctx, call.repository, fetch.Wants...)
+	err := objects.Git.EnsureObjects(call.ctx, call.repository, fetch.Wants...)
 	if missing, ok := errors.AsType[*gitstore.MissingObjectError](err); ok {
 		return nil, api.Refusef(api.CodeNotFound, "Repository %s has no object %s.", call.repository, missing.ID)
 	}
 	if err == nil && fetch.NeedsRefs {
-		err = objects.SyncRefMirror(call.ctx, call.repository)
+		err = objects.Git.SyncRefMirror(call.ctx, call.repository)
 	}
 	if err == nil {
 		// The client decides how long its body takes, and can have lost its access meanwhile.
@@ -268,7 +268,7 @@ func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*g
 	if err != nil {
 		return nil, err
 	}
-	return objects.GetRepository(call.repository)
+	return objects.Git.GetRepository(call.repository)
 }
 
 // isClone reports whether fetch asks for history and offers none. A partial

@@ -22,7 +22,7 @@ func (h *Handler) serveHistory(call *exchange) error {
 	if advertisement.Head.ID.IsZero() || advertisement.IsStale {
 		return api.Refusef(api.CodeNotFound, "This replica has no current tip of branch %s.", api.DefaultBranch)
 	}
-	repository, err := h.config.Objects.GetRepository(call.repository)
+	repository, err := h.config.Objects.Git.GetRepository(call.repository)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (h *Handler) selectDurableObjects(call *exchange, request objectList) (obje
 	if err != nil {
 		return objectList{}, err
 	}
-	durable, err := h.config.Objects.SelectDurableLFS(call.ctx, call.repository, objects)
+	durable, err := h.config.Objects.LFS.SelectDurableLFS(call.ctx, call.repository, objects)
 	reply := objectList{Objects: make([]batchObject, len(durable))}
 	for index, object := range durable {
 		reply.Objects[index] = batchObject{OID: object.ID.String(), Size: json.Number(strconv.FormatInt(object.Size, 10))}

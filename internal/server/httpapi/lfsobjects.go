@@ -14,8 +14,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/lfswire"
-	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -132,7 +132,7 @@ func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, result
 	if err != nil {
 		return err
 	}
-	needsUpload, err := h.config.Objects.ListNeededUploads(call.ctx, call.repository, objects)
+	needsUpload, err := h.config.Objects.LFS.ListNeededUploads(call.ctx, call.repository, objects)
 	if err != nil {
 		return err
 	}
@@ -149,13 +149,13 @@ func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, result
 	for index, object := range objects {
 		if needsUpload[index] {
 			results[index].setAction(call, operationUpload, object.ID.String()+query+strconv.FormatInt(object.Size, 10),
-				h.config.Objects.Codec.Partials.GetOffset(call.getPartialKey(object)))
+				h.config.Objects.LFS.Codec.Partials.GetOffset(call.getPartialKey(object)))
 		}
 	}
 	if !hasQuota {
 		return nil
 	}
-	return h.config.Objects.CheckUploadQuota(call.repository, call.caller.Name, needed)
+	return h.config.Objects.LFS.CheckUploadQuota(call.repository, call.caller.Name, needed)
 }
 
 // authorizeUpload exempts admins from the quota, because an import uploads a whole history before its first push.
@@ -169,15 +169,15 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	for index, object := range objects {
 		ids[index] = object.ID
 	}
-	sizes, err := h.config.Objects.StatLFS(call.ctx, call.repository, ids)
+	sizes, err := h.config.Objects.LFS.StatLFS(call.ctx, call.repository, ids)
 	for index, size := range sizes {
-		if size == objectsync.LostSize {
+		if size == lfssync.LostSize {
 			// Git LFS appends text to the message.
 			message := `No replica has the object. In a clone that has it, run "git lfs push --object-id origin ` + ids[index].String() + `"`
 			results[index].Error = &batchError{http.StatusServiceUnavailable, message}
 			continue
 		}
-		if size == objectsync.UnavailableSize {
+		if size == lfssync.UnavailableSize {
 			call.markStale(true)
 			results[index].Error = &batchError{http.StatusServiceUnavailable,
 				"This replica lacks the object, and cannot reach a majority of the replicas. Download it again once the replica has reconnected."}
@@ -263,15 +263,17 @@ func (h *Handler) uploadObject(call *exchange) error {
 	put := func(ctx context.Context, content io.Reader) error {
 		content = &authorizedBody{source: content, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}
 		if isBulk {
-			return objects.UploadBulkLFS(ctx, call.repository, user, object, content)
+			return objects.LFS.UploadBulkLFS(ctx, call.repository, user, object, content)
 		}
-		return objects.UploadLFS(ctx, call.repository, user, object, content)
+		return objects.LFS.UploadLFS(ctx, call.repository, user, object, content)
 	}
-	upload := func() error { return objects.Codec.Receive(call.ctx, call.getPartialKey(object), format, call, put) }
+	upload := func() error {
+		return objects.LFS.Codec.Receive(call.ctx, call.getPartialKey(object), format, call, put)
+	}
 	if !hasQuota {
 		return upload()
 	}
-	return objects.ChargeUpload(call.repository, user, object, upload)
+	return objects.LFS.ChargeUpload(call.repository, user, object, upload)
 }
 
 func (h *Handler) downloadObject(call *exchange) error {
@@ -286,7 +288,7 @@ func (h *Handler) downloadObject(call *exchange) error {
 	if err := h.config.Accounts.AuthorizeDownload(call.ctx, call.caller, call.repository, id); err != nil {
 		return err
 	}
-	content, size, err := h.config.Objects.OpenLFS(call.ctx, call.repository, id)
+	content, size, err := h.config.Objects.LFS.OpenLFS(call.ctx, call.repository, id)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s.", call.repository, id)
 	}
@@ -294,7 +296,7 @@ func (h *Handler) downloadObject(call *exchange) error {
 		return err
 	}
 	defer content.Close()
-	sender := h.config.Objects.Codec.NewSender(call.ctx, call.repository, size, format)
+	sender := h.config.Objects.LFS.Codec.NewSender(call.ctx, call.repository, size, format)
 	defer sender.Release()
 	call.setContentType(sender.GetContentType())
 	if format != (lfswire.Format{}) {

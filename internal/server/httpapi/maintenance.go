@@ -6,7 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -43,11 +43,11 @@ func (h *Handler) writeBackupState(call *exchange) error {
 
 // writeBackupPack leaves out the wants that no replica supplies, so that one lost tip does not block the others.
 func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error {
-	err := h.config.Objects.EnsureObjects(call.ctx, call.repository, request.Wants...)
-	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, objectsync.ErrUnavailable) {
+	err := h.config.Objects.Git.EnsureObjects(call.ctx, call.repository, request.Wants...)
+	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, peerset.ErrUnavailable) {
 		return err
 	}
-	repository, err := h.config.Objects.GetRepository(call.repository)
+	repository, err := h.config.Objects.Git.GetRepository(call.repository)
 	if err != nil {
 		return err
 	}

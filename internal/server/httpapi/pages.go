@@ -14,7 +14,7 @@ import (
 func (h *Handler) listPageRoutes() []route {
 	pages := webui.New(webui.Config{
 		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger,
-		Browse:    browse.New(h.config.Database, h.config.Objects),
+		Browse:    browse.New(h.config.Database, h.config.Objects.GetGitAndLFS()),
 		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus,
 	})
 	servePage := func(call *exchange) error {

@@ -34,7 +34,7 @@ func (h *Handler) advertiseHintedPush(call *exchange, header string) error {
 
 // hasCommits reports whether commits is not empty and this replica has all of them.
 func (h *Handler) hasCommits(call *exchange, commits []oid.ID) bool {
-	repository, err := h.config.Objects.GetRepository(call.repository)
+	repository, err := h.config.Objects.Git.GetRepository(call.repository)
 	if err != nil {
 		return false
 	}

@@ -75,12 +75,12 @@ func (s *Service) lockWithinQuota(ctx context.Context, request evaluation.Reques
 
 // routeLock evaluates the request here, unless the disk has no room for the Git objects that it needs.
 func (s *Service) routeLock(ctx context.Context, request evaluation.Request, body api.LockRequest) (api.LockList, *withdrawal.Grant, error) {
-	if substitute, isFound := s.Objects.FindSubstitute(request.Repository); isFound {
+	if substitute, isFound := s.Objects.Git.FindSubstitute(request.Repository); isFound {
 		return s.lockThroughPeer(ctx, substitute, request, body)
 	}
 	reply, grant, err := s.lockLocally(ctx, request, body)
 	if diskspace.IsFull(err) && api.GetCode(err) == "" {
-		if substitute, isFound := s.Objects.FindSubstitute(request.Repository); isFound {
+		if substitute, isFound := s.Objects.Git.FindSubstitute(request.Repository); isFound {
 			return s.lockThroughPeer(ctx, substitute, request, body)
 		}
 	}

@@ -16,12 +16,12 @@ func (s *Service) RegisterBranch(ctx context.Context, request evaluation.Request
 	if err := refname.Validate(refname.GetBranchRef(body.Name)); err != nil {
 		return api.Branch{}, err
 	}
-	substitute, isFound := s.Objects.FindSubstitute(request.Repository)
+	substitute, isFound := s.Objects.Git.FindSubstitute(request.Repository)
 	if !isFound {
 		branch, err := evaluateRegistration(request, body, func(evaluate func(*evaluation.Session) error) error {
 			return s.Evaluator.Update(ctx, request, state.RoleWrite, evaluate)
 		})
-		if substitute, isFound = s.Objects.FindSubstitute(request.Repository); !isFound || !diskspace.IsFull(err) {
+		if substitute, isFound = s.Objects.Git.FindSubstitute(request.Repository); !isFound || !diskspace.IsFull(err) {
 			return branch, err
 		}
 	}

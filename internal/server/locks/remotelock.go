@@ -71,7 +71,7 @@ func (s *Service) updateThroughPeer(ctx context.Context, substitute peer.Address
 	for {
 		var evaluation *lockEvaluation
 		var err error
-		substitute, err = s.Objects.TrySubstitutes(ctx, substitute, func(address peer.Address) (err error) {
+		substitute, err = s.Objects.Git.TrySubstitutes(ctx, substitute, func(address peer.Address) (err error) {
 			evaluation, err = s.requestLockEvaluation(ctx, address, remote)
 			return err
 		})
@@ -108,7 +108,7 @@ func (s *Service) requestLockEvaluation(ctx context.Context, substitute peer.Add
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.Objects.SendPeerRequest(substitute, httpRequest)
+	response, err := s.Objects.Peers.SendPeerRequest(substitute, httpRequest)
 	if err != nil {
 		return nil, err
 	}

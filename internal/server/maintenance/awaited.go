@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/state"
 )
 
-// recordReply is one replica's result of objectsync.Service.RecordAwaitedLFS.
+// recordReply is one replica's result of lfssync.Confirmer.RecordAwaitedLFS.
 type recordReply struct {
 	// Name is empty if the replica has failed.
 	Name string `json:"name"`
@@ -22,7 +23,7 @@ func (s *Service) RecordAwaitedLFS(ctx context.Context) error {
 	hasAwaited := false
 	err := s.config.Database.ReadCurrent(ctx, func(view *state.View) error {
 		for repository := range state.Repositories.Scan(view) {
-			hasAwaited = hasAwaited || objectsync.HasAwaitedLFS(view, repository.Name)
+			hasAwaited = hasAwaited || lfsrecord.HasAwaitedLFS(view, repository.Name)
 		}
 		return nil
 	})
@@ -41,7 +42,7 @@ func (s *Service) RecordAwaitedLFS(ctx context.Context) error {
 		}
 	}
 	if 2*len(failedVoters) >= voterCount {
-		return fmt.Errorf("%w: replicas %v could not search their stores for LFS objects that were missing", objectsync.ErrUnavailable, failedVoters)
+		return fmt.Errorf("%w: replicas %v could not search their stores for LFS objects that were missing", peerset.ErrUnavailable, failedVoters)
 	}
 	return nil
 }
@@ -50,5 +51,5 @@ func (s *Service) recordReplicaLFS(ctx context.Context, _ string, _ struct{}) (r
 	if err := s.config.Database.ReadBarrier(ctx); err != nil {
 		return recordReply{}, err
 	}
-	return recordReply{s.config.GetStatus().Name}, s.config.Objects.RecordAwaitedLFS(ctx)
+	return recordReply{s.config.GetStatus().Name}, s.config.Objects.LFS.RecordAwaitedLFS(ctx)
 }

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/objectgc"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
@@ -86,11 +87,11 @@ func (s *Service) CollectGarbage(ctx context.Context, request api.GCRequest) (ap
 }
 
 func (s *Service) collectReplica(ctx context.Context, _ string, request api.GCRequest) (api.ReplicaCollection, error) {
-	gracePeriod := objectsync.DefaultGracePeriod
+	gracePeriod := objectgc.DefaultGracePeriod
 	if request.GraceSeconds != nil {
 		gracePeriod = time.Duration(*request.GraceSeconds) * time.Second
 	}
-	report, err := s.config.Objects.CollectGarbage(ctx, gracePeriod)
+	report, err := s.config.Objects.Collector.CollectGarbage(ctx, gracePeriod)
 	if err != nil {
 		report.Error = err.Error()
 	}

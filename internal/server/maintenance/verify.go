@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -121,12 +122,12 @@ func (c *replicaCheck) addProblem(repository, format string, arguments ...any) {
 
 func (c *replicaCheck) checkRecords(ctx context.Context, view *state.View, repository string) error {
 	keys := state.RepositoryKeys(repository)
-	c.report.GitTipCount += len(objectsync.ListRoots(view, repository))
+	c.report.GitTipCount += len(gitsync.ListRoots(view, repository))
 	for record := range keys.LFSObjects().Scan(view) {
 		c.report.LFSObjectCount++
 		c.report.LFSByteCount += record.Size
 	}
-	git, err := c.objects.GetRepository(repository)
+	git, err := c.objects.Git.GetRepository(repository)
 	if err != nil {
 		return err
 	}
@@ -167,7 +168,7 @@ func (c *replicaCheck) checkChain(view *state.View, git *gitstore.Repository, fi
 }
 
 func (c *replicaCheck) checkObjects(ctx context.Context, repository string, shouldHash bool) {
-	found, err := c.objects.CheckObjects(ctx, repository, shouldHash)
+	found, err := c.objects.Scrubber.CheckObjects(ctx, repository, shouldHash)
 	c.report.CorruptCount += found.CorruptCount
 	c.report.FetchedCount += found.FetchedCount
 	for _, problem := range found.Problems {
@@ -177,7 +178,7 @@ func (c *replicaCheck) checkObjects(ctx context.Context, repository string, shou
 		c.addProblem(repository, "LFS store: %v", err)
 	}
 	// The refs and retired tips, which are present now, must reach every link.
-	if git, err := c.objects.GetRepository(repository); err == nil {
+	if git, err := c.objects.Git.GetRepository(repository); err == nil {
 		for _, id := range c.absentLinks[repository] {
 			if !git.HasObject(id) {
 				c.addProblem(repository, "Git object %s of a link is absent", id)

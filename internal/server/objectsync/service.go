@@ -12,7 +12,6 @@ import (
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/gitsync"
-	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/objectdir"
 	"causal.example/causal/internal/server/objectgc"
@@ -51,51 +50,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// These let callers move to the new packages one by one.
-type (
-	// Git is temporary.
-	Git = gitsync.Service
-	// LFS is temporary.
-	LFS = lfssync.Service
-	// Peers is temporary.
-	Peers = peerset.Set
-	// Directories is temporary.
-	Directories = objectdir.Monitor
-	// RefList is temporary.
-	RefList = gitsync.RefList
-	// Roots is temporary.
-	Roots = gitsync.Roots
-	// Confirmation is temporary.
-	Confirmation = lfssync.Confirmation
-)
-
-// These are temporary.
-const (
-	RetiredPrefix      = gitsync.RetiredPrefix
-	LostSize           = lfssync.LostSize
-	UnavailableSize    = lfssync.UnavailableSize
-	DefaultGracePeriod = objectgc.DefaultGracePeriod
-)
-
-// These are temporary.
-var (
-	ErrUnavailable     = peerset.ErrUnavailable
-	ErrNoLFSCopy       = lfssync.ErrNoLFSCopy
-	AddProvisionalTips = gitsync.AddProvisionalTips
-	ListRoots          = gitsync.ListRoots
-	ListRetiredRefs    = gitsync.ListRetiredRefs
-	ReceivePack        = gitsync.ReceivePack
-	HasAwaitedLFS      = lfsrecord.HasAwaitedLFS
-)
-
 // Service has the components that replicate, repair and collect one replica's objects.
 type Service struct {
-	*Git
-	*LFS
-	*Peers
-	*Directories
-	*objectgc.Collector
-	*objectscrub.Scrubber
+	Git         *gitsync.Service
+	LFS         *lfssync.Service
+	Peers       *peerset.Set
+	Directories *objectdir.Monitor
+	Collector   *objectgc.Collector
+	Scrubber    *objectscrub.Scrubber
 
 	name        string
 	state       *state.Store
@@ -140,6 +102,17 @@ func New(config Config) (*Service, error) {
 	})
 	return s, nil
 }
+
+// GitAndLFS has the methods of both services, for an interface that selects some of each.
+type GitAndLFS struct {
+	*gitsync.Service
+	lfsMethods
+}
+
+type lfsMethods struct{ *lfssync.Service }
+
+// GetGitAndLFS returns Git and LFS as one value.
+func (s *Service) GetGitAndLFS() GitAndLFS { return GitAndLFS{s.Git, lfsMethods{s.LFS}} }
 
 // Start begins the background work. Call it once.
 func (s *Service) Start(node state.Log) {

@@ -12,7 +12,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
@@ -61,7 +61,7 @@ func buildJournalPack(objects *evaluation.History, rules chain.Rules, tips, earl
 func (s *Service) storeProvisionalPush(
 	ctx context.Context, attempt *push.Attempt, input provisionalPush,
 ) (waitUntilDurable func() error, err error) {
-	repository, err := s.Objects.GetRepository(input.Repository)
+	repository, err := s.Objects.Git.GetRepository(input.Repository)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (s *Service) storeProvisionalPush(
 	}}}
 	for _, object := range input.LFSObjects {
 		attachments = append(attachments, pushjournal.Attachment{Name: object.ID.String(), Write: func(file io.Writer) error {
-			content, _, err := s.Objects.OpenLFS(ctx, input.Repository, object.ID)
+			content, _, err := s.Objects.LFS.OpenLFS(ctx, input.Repository, object.ID)
 			if err != nil {
 				return err
 			}
@@ -110,14 +110,14 @@ func (s *Service) restoreObjects(ctx context.Context, entry *pushjournal.Entry) 
 			return err
 		}
 	}
-	absent, err := s.Objects.ConfirmLocalLFS(ctx, entry.Repository, entry.LFSObjects)
+	absent, err := s.Objects.LFS.ConfirmLocalLFS(ctx, entry.Repository, entry.LFSObjects)
 	if err != nil {
 		return err
 	}
 	for _, object := range absent {
 		content, err := s.Journal.OpenAttachment(entry, object.ID.String())
 		if err == nil {
-			err = errors.Join(s.Objects.UploadLFS(ctx, entry.Repository, "", object, content), content.Close())
+			err = errors.Join(s.Objects.LFS.UploadLFS(ctx, entry.Repository, "", object, content), content.Close())
 		}
 		// Without the object the replay is refused, and the commits are still kept.
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrInvalidContent) {
@@ -143,7 +143,7 @@ func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) err
 
 // hasCommits reports whether the Git store has the new tips of entry.
 func (s *Service) hasCommits(entry *pushjournal.Entry) bool {
-	repository, err := s.Objects.GetRepository(entry.Repository)
+	repository, err := s.Objects.Git.GetRepository(entry.Repository)
 	return err == nil &&
 		!slices.ContainsFunc(
 			entry.Updates,
@@ -171,8 +171,8 @@ func (s *Service) selectServable(entries []*pushjournal.Entry, repository string
 // listProvisionalRoots tells garbage collection what this office is being served.
 // It must not take journalMutex, whose holder may be waiting for the collection.
 // A push that it misses for that reason is restored from the journal.
-func (s *Service) listProvisionalRoots(repository string) (objectsync.Roots, error) {
-	roots := objectsync.Roots{Tips: CollectTips(s.ListServableEntries(repository))}
+func (s *Service) listProvisionalRoots(repository string) (gitsync.Roots, error) {
+	roots := gitsync.Roots{Tips: CollectTips(s.ListServableEntries(repository))}
 	for _, entry := range s.ListOrderedEntries(repository) {
 		for _, update := range entry.Updates {
 			roots.Git = append(roots.Git, update.NewTip)

@@ -44,7 +44,7 @@ func (s *Service) commitOnce(
 	entry *pushjournal.Entry,
 	evaluate func(*evaluation.Session, *gitstore.Incoming) (*push.Attempt, error),
 ) error {
-	repository, err := s.Objects.GetRepository(entry.Repository)
+	repository, err := s.Objects.Git.GetRepository(entry.Repository)
 	if err != nil {
 		return err
 	}

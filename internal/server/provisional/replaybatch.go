@@ -42,7 +42,7 @@ type replayBatch struct {
 // replayTogether replays the first entries of the repository of due[0], and returns them.
 // It returns none if the first one fails; replayEntry then finds the cause.
 func (s *Service) replayTogether(ctx context.Context, due []*pushjournal.Entry) []*pushjournal.Entry {
-	repository, err := s.Objects.GetRepository(due[0].Repository)
+	repository, err := s.Objects.Git.GetRepository(due[0].Repository)
 	if err != nil {
 		return nil
 	}

@@ -141,7 +141,7 @@ func (s *Service) reportRemoval() {
 
 // replayAndRemove replays due[0], and as many of the other entries as fit in its command.
 func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
-	resumeCollections, err := s.Objects.PostponeCollections(s.Background.Context)
+	resumeCollections, err := s.Objects.Collector.PostponeCollections(s.Background.Context)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 	}
 	for _, entry := range replayed {
 		for _, update := range entry.Updates {
-			s.Objects.RecordAcknowledgement(entry.Repository, string(update.Ref), update.NewTip)
+			s.Objects.Git.RecordAcknowledgement(entry.Repository, string(update.Ref), update.NewTip)
 		}
 	}
 	// Only the removal excludes provisional pushes: one that arrives after a second partition must not

@@ -25,7 +25,7 @@ func TestReplayPausesTheSubmitsThatKeepMovingItsBranch(t *testing.T) {
 		ID: "push", Repository: repotest.Repository, User: "alice",
 		Updates: []pushjournal.Update{{Ref: []byte(refname.DefaultBranch), OldTip: base, NewTip: provisionalTip}},
 	}
-	require.NoError(t, replica.Objects.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
+	require.NoError(t, replica.Objects.Git.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
 	expectPause := replica.MoveMainUntilPaused(base)
 	require.NoError(t, provisional.ReplayEntry(replica.Provisional, t.Context(), entry))
 	expectPause()
@@ -39,7 +39,7 @@ func TestGarbageCollectionWaitsForTheRunningReplay(t *testing.T) {
 	t.Parallel()
 	replica, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"a.txt": "a"})
 	provisionalTip := replica.PushFiles("side", base, repotest.ContentsByPath{"b.txt": "b"})
-	require.NoError(t, replica.Objects.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
+	require.NoError(t, replica.Objects.Git.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
 	getEpoch := func() (epoch uint64) {
 		assert.NoError(t, replica.Store.Read(func(view *state.View) error {
 			epoch = state.RepositoryKeys(repotest.Repository).GCEpoch().GetVersion(view)
@@ -52,7 +52,7 @@ func TestGarbageCollectionWaitsForTheRunningReplay(t *testing.T) {
 		// The replay cannot end before this hook, so the timeout only ends the collection's wait.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, _ = replica.Objects.CollectGarbage(ctx, 0)
+		_, _ = replica.Objects.Collector.CollectGarbage(ctx, 0)
 		epochs <- getEpoch()
 	}))
 
@@ -64,7 +64,7 @@ func TestGarbageCollectionWaitsForTheRunningReplay(t *testing.T) {
 	require.NoError(t, waitUntilDurable())
 
 	require.Zero(t, <-epochs, "a new epoch makes the replay's command conflict")
-	_, err = replica.Objects.CollectGarbage(t.Context(), 0)
+	_, err = replica.Objects.Collector.CollectGarbage(t.Context(), 0)
 	require.NoError(t, err)
 	require.NotZero(t, getEpoch())
 	require.Equal(t, provisionalTip, replica.GetTip(refname.DefaultBranch))
@@ -75,7 +75,7 @@ func TestPauseOutlastsAReplayWhoseAttemptsAreSlow(t *testing.T) {
 	const attemptDuration, maxConflictCount = branchpause.MaxSubmitPause + 500*time.Millisecond, 7
 	replica, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"a.txt": "a"})
 	provisionalTip := replica.PushFiles("side", base, repotest.ContentsByPath{"b.txt": "b"})
-	require.NoError(t, replica.Objects.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
+	require.NoError(t, replica.Objects.Git.EnsureObjects(t.Context(), repotest.Repository, provisionalTip))
 	tip, conflictCount := base, 0
 	var moveMain func()
 	moveMain = func() {

@@ -40,6 +40,6 @@ func (s *Service) Start() {
 	for _, damage := range s.Journal.ListDamage() {
 		s.Logger.Error("a provisional push is damaged; its author must push it again", "error", damage)
 	}
-	s.Objects.SetExtraRoots(s.listProvisionalRoots)
+	s.Objects.Git.SetExtraRoots(s.listProvisionalRoots)
 	s.Background.Go(s.runReplayLoop)
 }

@@ -8,7 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/storage/blobstore"
 )
 
@@ -19,10 +19,10 @@ func (s *Service) refuseLostLFS(ctx context.Context, repository string, recorded
 		return nil
 	}
 	ids := slices.Collect(maps.Keys(recordedPaths))
-	sizes, err := s.Objects.StatLFS(ctx, repository, ids)
+	sizes, err := s.Objects.LFS.StatLFS(ctx, repository, ids)
 	var refusals []*api.Refusal
 	for index, size := range sizes {
-		if size == objectsync.LostSize {
+		if size == lfssync.LostSize {
 			refusals = append(refusals, explain.RefuseLostLFSObject(recordedPaths[ids[index]], ids[index].String()))
 		}
 	}

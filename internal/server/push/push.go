@@ -85,7 +85,7 @@ func ParseOptions(values []string) (Options, error) {
 // ReceivePack reads the pack into a quarantine. The pack may build on commits
 // that another replica accepted and this one does not have yet.
 func (s *Service) ReceivePack(ctx context.Context, name string, push Input) (incoming *gitstore.Incoming, isSmall bool, err error) {
-	repository, err := s.Objects.GetRepository(name)
+	repository, err := s.Objects.Git.GetRepository(name)
 	if err != nil {
 		return nil, false, err
 	}
@@ -138,7 +138,7 @@ func (s *Service) receiveSmallPack(
 // advertises reaches it, so the refusal need not wait for a backlog of other packs. With isRepeated, it also waits for
 // all tips: a pack on a tip that is still on its way can lack more objects than it has attempts.
 func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID, isRepeated bool) error {
-	if isReceived, err := s.Objects.HasReceivedObject(ctx, name, id); isReceived || err != nil {
+	if isReceived, err := s.Objects.Git.HasReceivedObject(ctx, name, id); isReceived || err != nil {
 		return err
 	}
 	if !s.GetStatus().HasQuorum {
@@ -149,14 +149,14 @@ func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID, is
 			return err
 		}
 	}
-	return s.Objects.EnsureObjects(ctx, name, id)
+	return s.Objects.Git.EnsureObjects(ctx, name, id)
 }
 
 // catchUpObjects waits for the objects of every push acknowledged so far, or
 // for those that this replica knows of if it has no majority.
 func (s *Service) catchUpObjects(ctx context.Context, name string) error {
 	_ = s.Database.ReadBarrier(ctx) // Without a majority the push can still be provisional.
-	_, err := s.Objects.ListServableRefs(ctx, name)
+	_, err := s.Objects.Git.ListServableRefs(ctx, name)
 	return err
 }
 

@@ -87,7 +87,7 @@ func scheduleReplication(current *evaluation.Session, attempt *Attempt) {
 	prepared, packed, tips := attempt.Prepared, attempt.Packed, ListNewTips(attempt.Commands)
 	current.PrecedeCommit(func(database *state.Database, objects *objectsync.Service) error {
 		if packed.NeedsReplication {
-			if err := objects.ReplicateGit(ctx, request.Repository, tips, packed.Boundary); err != nil {
+			if err := objects.Git.ReplicateGit(ctx, request.Repository, tips, packed.Boundary); err != nil {
 				return err
 			}
 			packed.NeedsReplication = false

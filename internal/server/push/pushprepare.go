@@ -47,7 +47,7 @@ func (s *Service) PreparePush(
 	tips := ListNewTips(attempt.Commands)
 	// A client sends no commit that another replica has advertised.
 	absentTips := slices.DeleteFunc(slices.Clone(tips), attempt.Incoming.HasObject)
-	if err := s.Objects.EnsureObjects(ctx, request.Repository, absentTips...); err != nil {
+	if err := s.Objects.Git.EnsureObjects(ctx, request.Repository, absentTips...); err != nil {
 		return nil
 	}
 	var prepared *PreparedObjects
@@ -72,7 +72,7 @@ func (s *Service) PreparePush(
 	}
 	prepared.confirmLFSObjects(attempt.Options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 		knownMissing, unanswered := request.Answers.SplitObjects(prepared.gcEpoch, needed)
-		missing, err := s.Objects.ConfirmLFS(ctx, request.Repository, prepared.gcEpoch, unanswered)
+		missing, err := s.Objects.LFS.ConfirmLFS(ctx, request.Repository, prepared.gcEpoch, unanswered)
 		return append(missing, knownMissing...), err
 	})
 	if prepared.Err == nil && !attempt.Options.IsImport {

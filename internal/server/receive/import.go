@@ -24,7 +24,7 @@ func (s *Service) importRefs(ctx context.Context, request evaluation.Request, in
 		return nil, err
 	}
 	defer incoming.Discard()
-	if err := s.Objects.StoreLostObjects(request.Repository, incoming); err != nil {
+	if err := s.Objects.Git.StoreLostObjects(request.Repository, incoming); err != nil {
 		return nil, err
 	}
 	attempt := &push.Attempt{Commands: input.Commands, Options: options, Incoming: incoming}

@@ -16,7 +16,7 @@ func (s *Service) restoresLostTips(repository string, commands []gitproto.Comman
 	if slices.ContainsFunc(commands, func(command gitproto.Command) bool { return !strings.HasPrefix(command.Ref, restoredPrefix) }) {
 		return false
 	}
-	lostRefs, err := s.Objects.ListRefsWithAbsentTips(repository)
+	lostRefs, err := s.Objects.Git.ListRefsWithAbsentTips(repository)
 	return err == nil && len(commands) > 0 && !slices.ContainsFunc(commands, func(command gitproto.Command) bool {
 		return !slices.ContainsFunc(lostRefs, func(ref gitstore.Ref) bool { return ref.ID == command.New })
 	})

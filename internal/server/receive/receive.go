@@ -42,7 +42,7 @@ func (s *Service) Push(ctx context.Context, request evaluation.Request, input pu
 	if err != nil {
 		return nil, err
 	}
-	if err := s.Objects.CheckGitDirectory(); err != nil {
+	if err := s.Objects.Git.CheckGitDirectory(); err != nil {
 		return nil, evaluation.ConvertError(err)
 	}
 	if err := s.Provisional.WaitForEarlierPushes(ctx, request.Repository, input.Commands); err != nil {
@@ -91,7 +91,7 @@ func (s *Service) pushRefs(ctx context.Context, request evaluation.Request, inpu
 		return nil, err
 	}
 	defer incoming.Discard()
-	if err := s.Objects.StoreLostObjects(request.Repository, incoming); err != nil {
+	if err := s.Objects.Git.StoreLostObjects(request.Repository, incoming); err != nil {
 		return nil, err
 	}
 	s.Provisional.WaitForForkPoints(ctx, request, input.Commands, incoming)

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -46,7 +47,7 @@ type discarder struct {
 	keys state.RepositoryKeys
 	git  *gitstore.Repository
 	// served has the last tip of each ref that this replica could serve.
-	served *objectsync.RefList
+	served *gitsync.RefList
 	txn    *state.Txn
 }
 
@@ -56,11 +57,11 @@ func (j *job) discardLostCommits(ctx context.Context, objects *objectsync.Servic
 		if len(absent.Refs) == 0 {
 			continue
 		}
-		git, err := objects.GetRepository(absent.Repository)
+		git, err := objects.Git.GetRepository(absent.Repository)
 		if err != nil {
 			return err
 		}
-		served, err := objects.ListLocalRefs(ctx, absent.Repository)
+		served, err := objects.Git.ListLocalRefs(ctx, absent.Repository)
 		if err != nil {
 			return err
 		}

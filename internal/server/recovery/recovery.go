@@ -194,7 +194,7 @@ func (j *job) findAbsentObjects(ctx context.Context) (err error) {
 		}
 	}
 	if err == nil {
-		objects.AcceptObjectDirectories() // The report lists what they lack.
+		objects.Directories.AcceptObjectDirectories() // The report lists what they lack.
 	}
 	return errors.Join(err, objects.Close())
 }

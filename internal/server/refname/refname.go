@@ -7,7 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/gitproto"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -42,7 +42,7 @@ func Validate(name string) error {
 	if branch := state.GetBranchName(name); branch == "HEAD" || strings.HasPrefix(branch, "-") || IsBranch(branch) {
 		return api.Refusef(api.CodeInvalid, "%q is not a valid branch name.", branch)
 	}
-	for _, prefix := range []string{objectsync.RetiredPrefix, replacePrefix} {
+	for _, prefix := range []string{gitsync.RetiredPrefix, replacePrefix} {
 		if strings.HasPrefix(name, prefix) {
 			return api.Refusef(api.CodeInvalid, "Refs under %s cannot be pushed.", prefix)
 		}

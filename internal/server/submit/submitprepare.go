@@ -66,7 +66,7 @@ func (s *Service) replicateSubmit(ctx context.Context, next *submit, shape submi
 		if err := next.getOriginalPush().StoreObjects(); err != nil {
 			return err
 		}
-		err := s.Objects.ReplicateGit(ctx, next.request.Repository, prepared.ReplicatedTips, shape.added.Boundary)
+		err := s.Objects.Git.ReplicateGit(ctx, next.request.Repository, prepared.ReplicatedTips, shape.added.Boundary)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
@@ -43,7 +43,7 @@ type forwardedSubmit struct {
 	Command    gitproto.Command `json:"command"`
 	Options    []string         `json:"options"`
 	// Uploads is empty beside a large pack, during whose transfer a replica could lose its disk and rejoin.
-	Uploads objectsync.Confirmation `json:"uploads"`
+	Uploads lfssync.Confirmation `json:"uploads"`
 	// MayDecline is set if the sender still has the pack.
 	MayDecline bool `json:"may_decline"`
 	// FenceVersion is the sender's version of the caller's state.SubmitFence, or nil if it cannot repeat the submit.
@@ -115,7 +115,7 @@ func (s *Service) RouteSubmit(ctx context.Context, request evaluation.Request, i
 }
 
 func (s *Service) spoolPack(name string, pack io.Reader) (*gitstore.Spool, error) {
-	repository, err := s.Objects.GetRepository(name)
+	repository, err := s.Objects.Git.GetRepository(name)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 	}
 	if isSmall {
 		// After an error the leader asks the stores itself.
-		forwarded.Uploads, _ = s.Objects.ConfirmRecentUploads(request.Repository, request.Caller.Name)
+		forwarded.Uploads, _ = s.Objects.LFS.ConfirmRecentUploads(request.Repository, request.Caller.Name)
 	}
 	if isRepeatable {
 		version, err := s.readSubmitFence(request)
@@ -178,7 +178,7 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 // hasSpaceForSubmits reports whether this replica should run other offices' submits to repository.
 func (s *Service) hasSpaceForSubmits(repository string) bool {
 	failedAt := s.submitDiskFullAt.Load()
-	return (failedAt == nil || time.Since(*failedAt) > fullDiskBackoff) && s.Objects.HasSpaceForPacks(repository)
+	return (failedAt == nil || time.Since(*failedAt) > fullDiskBackoff) && s.Objects.Git.HasSpaceForPacks(repository)
 }
 
 func (s *Service) handleSubmitSpaceCall(_ context.Context, _, repository string) (bool, error) {

@@ -12,7 +12,7 @@ import (
 
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -79,10 +79,10 @@ func (j copyJob) copyGit(ctx context.Context) error {
 	if _, err := repository.Scrub(ctx); err != nil {
 		return fmt.Errorf("verify Git objects: %w", err)
 	}
-	if err := j.copyRoots(ctx, repository, objectsync.ListRoots(j.view, j.repository)); err != nil {
+	if err := j.copyRoots(ctx, repository, gitsync.ListRoots(j.view, j.repository)); err != nil {
 		return fmt.Errorf("copy Git objects: %w", err)
 	}
-	refs := objectsync.ListRetiredRefs(j.view, j.repository)
+	refs := gitsync.ListRetiredRefs(j.view, j.repository)
 	for ref := range state.RepositoryKeys(j.repository).Refs("").Scan(j.view) {
 		refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.Tip})
 	}
@@ -112,7 +112,7 @@ func (j copyJob) copyRoots(ctx context.Context, repository *gitstore.Repository,
 	for wants := range slices.Chunk(slices.DeleteFunc(roots, repository.HasObject), maxWantCount) {
 		byteCount, err := transfer{
 			write:         func(pack io.Writer) error { return j.source.writePack(ctx, wants, haves, pack) },
-			read:          func(pack io.Reader) error { return objectsync.ReceivePack(ctx, repository, pack) },
+			read:          func(pack io.Reader) error { return gitsync.ReceivePack(ctx, repository, pack) },
 			handleFailure: j.source.handlePackFailure,
 		}.run(ctx)
 		if isSourceError(err) {

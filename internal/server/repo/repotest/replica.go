@@ -194,8 +194,8 @@ func (r *Replica) LockOnMain(user string, paths ...string) error {
 // OpenMain returns the server's objects and the tip of main.
 func (r *Replica) OpenMain() (*gitstore.Repository, oid.ID) {
 	tip := r.GetTip(refname.DefaultBranch)
-	require.NoError(r.T, r.Objects.EnsureObjects(r.T.Context(), Repository, tip))
-	repository, err := r.Objects.GetRepository(Repository)
+	require.NoError(r.T, r.Objects.Git.EnsureObjects(r.T.Context(), Repository, tip))
+	repository, err := r.Objects.Git.GetRepository(Repository)
 	require.NoError(r.T, err)
 	return repository, tip
 }
