@@ -93,6 +93,6 @@ func newRootCommand(a *invocation.Invocation) *cobra.Command {
 		merge.NewCommand(a), abort.NewCommand(a), rescue.NewCommand(a), restore.NewCommand(a), resend.NewCommand(a),
 		retract.NewCommand(a), scope.NewCommand(a), download.NewCommand(a), prune.NewCommand(a), newCompletionCommand(),
 	)
-	root.AddCommand(append(hooks.ListHelperCommands(a), hooks.NewMergeHookCommand(a))...)
+	root.AddCommand(hooks.ListHelperCommands(a)...)
 	return root
 }

@@ -186,31 +186,7 @@ func configureClone(ctx context.Context, repo *gitrepo.Repository, origin *remot
 	if err != nil {
 		return err
 	}
-	remoteKey := "remote." + repo.Remote
-	values := map[string][]string{
-		remote.UserKey:     {user},
-		remote.ReplicaKey:  origin.ReplicaURLs,
-		"merge.lfs.name":   {"keep the later edit of a locked file"},
-		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P %O"},
-		// Git runs a remote helper as a subcommand, so an alias needs no second program.
-		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
-		remoteKey + ".vcs":                  {remote.HelperName},
-	}
-	for _, setting := range append(workspace.ListMissingIdentity(repo.Config, user), workspace.LFSSettings...) {
-		values[setting.Key] = []string{setting.Value}
-	}
-	// Only version 2 has stale marks. It is Git's default, unless the user's configuration says otherwise.
-	if repo.Config.Get("protocol.version") != "" {
-		values["protocol.version"] = []string{"2"}
-	}
-	// Git turns "git causal --help" into a request for the manual page git-causal, which it passes to this viewer.
-	if repo.Config.Get("man.viewer") == "" || repo.Config.Get("man.viewer") == "causal" {
-		values["man.viewer"] = []string{"causal"}
-		values["man.causal.cmd"] = []string{`show() { if [ "$1" = git-causal ]; then ` + program + ` --help; else man "$1"; fi; }; show`}
-	}
-	if repo.Config.Get(gitrepo.LongPathsKey) == "" {
-		values[gitrepo.LongPathsKey] = []string{"true"}
-	}
+	values := planSettings(repo.Config, program, repo.Remote, user, origin.ReplicaURLs)
 	for _, key := range origin.ListLockVerifyKeys() {
 		values[key] = []string{"false"}
 	}
@@ -307,3 +283,33 @@ func FindProgram() (string, error) {
 
 // lockableMacro gives every lockable file the merge driver, so that Git does not merge lockable text by line.
 const lockableMacro = "[attr]lockable merge=lfs"
+
+// planSettings returns the values that setup gives each key. program is this program as a shell word.
+func planSettings(config gitcli.Config, program, remoteName, user string, replicaURLs []string) map[string][]string {
+	remoteKey := "remote." + remoteName
+	values := map[string][]string{
+		remote.UserKey:     {user},
+		remote.ReplicaKey:  replicaURLs,
+		"merge.lfs.name":   {"keep the later edit of a locked file"},
+		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P %O"},
+		// Git runs a remote helper as a subcommand, so an alias needs no second program.
+		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
+		remoteKey + ".vcs":                  {remote.HelperName},
+	}
+	for _, setting := range append(workspace.ListMissingIdentity(config, user), workspace.LFSSettings...) {
+		values[setting.Key] = []string{setting.Value}
+	}
+	// Only version 2 has stale marks. It is Git's default, unless the user's configuration says otherwise.
+	if config.Get("protocol.version") != "" {
+		values["protocol.version"] = []string{"2"}
+	}
+	// Git turns "git causal --help" into a request for the manual page git-causal, which it passes to this viewer.
+	if config.Get("man.viewer") == "" || config.Get("man.viewer") == "causal" {
+		values["man.viewer"] = []string{"causal"}
+		values["man.causal.cmd"] = []string{`show() { if [ "$1" = git-causal ]; then ` + program + ` --help; else man "$1"; fi; }; show`}
+	}
+	if config.Get(gitrepo.LongPathsKey) == "" {
+		values[gitrepo.LongPathsKey] = []string{"true"}
+	}
+	return values
+}

@@ -13,7 +13,6 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/plan/resend"
 	"causal.example/causal/internal/cli/user/positions"
-	"causal.example/causal/internal/git/oid"
 )
 
 // markLostWrites sets IsLost in the push record, once for each new epoch.
@@ -22,24 +21,26 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	if err := connection.RequireCurrent(isStale, err); err != nil {
 		return err
 	}
-	updates, err := c.addUnrecordedPushes(ctx)
-	if err != nil {
-		return err
+	updates, graph, now := slices.Clone(c.record.Updates), NewCommitGraph(ctx, c.repo), time.Now()
+	for _, branch := range c.listCheckedBranches() {
+		if reflog := c.reflogs[branch]; len(reflog) > 0 {
+			updates = resend.AddReflogPushes(updates, branch, reflog, graph, now)
+		}
+	}
+	if graph.Err != nil {
+		return graph.Err
 	}
 	var queries []api.BranchRevision
 	for index, update := range updates {
 		updates[index].AfterSequence = resend.Compare(epochs, update).AfterSequence
-		queries = append(queries, buildUpdateQuery(updates[index]))
+		queries = append(queries, resend.BuildUpdateQuery(updates[index]))
 	}
-	// A number cannot show that a push is kept: the survivor of a recovery may have given it to an uncommitted write.
 	isMissing, err := positions.FindMissingRevisions(ctx, c.server, queries)
 	if err != nil {
 		return err
 	}
 	for index, update := range updates {
-		// A fast-forward that the branch has again, or has had since, needs nothing.
-		isUndone := !update.IsFastForward() && resend.Compare(epochs, update).IsUndone
-		updates[index].IsLost = update.IsLost || (!update.IsSettled && (isUndone || isMissing[queries[index]]))
+		updates[index].IsLost = resend.IsLost(epochs, update, isMissing[queries[index]])
 	}
 	updates = slices.DeleteFunc(updates, func(update localstate.RefUpdate) bool {
 		return !update.IsLost && !slices.ContainsFunc(c.record.Updates, update.IsSame)
@@ -52,53 +53,20 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	})
 }
 
-// buildUpdateQuery returns the query whose revision is missing unless the server's state has update.
-func buildUpdateQuery(update localstate.RefUpdate) api.BranchRevision {
-	if update.RemovedTip.IsZero() {
-		return api.BranchRevision{Ref: update.Ref, Revision: cmp.Or(update.Submitted, update.NewTip).String(), AfterSequence: update.AfterSequence}
-	}
-	// The removal itself has the number AfterSequence, if it is kept.
-	return api.BranchRevision{Ref: update.Ref, Revision: update.RemovedTip.String(), IsRemoval: true, AfterSequence: max(update.AfterSequence, 1) - 1}
-}
-
-// addUnrecordedPushes returns the recorded updates with the pushes that only Git's reflogs have, such as
-// those before setup. The updates of each branch are in the order of its reflog.
-func (c *refCheck) addUnrecordedPushes(ctx context.Context) ([]localstate.RefUpdate, error) {
-	updates := slices.Clone(c.record.Updates)
-	graph, now := NewCommitGraph(ctx, c.repo), time.Now()
-	for _, branch := range c.listCheckedBranches() {
-		oldTip, nextIndex := oid.Zero, 0
-		for _, entry := range slices.Backward(c.reflogs[branch]) {
-			update := localstate.RefUpdate{Ref: api.BranchRefPrefix + branch, OldTip: oldTip, HasOldTip: true, NewTip: entry.Tip, Time: now}
-			isSamePush := func(other localstate.RefUpdate) bool { return other.Ref == update.Ref && other.NewTip == entry.Tip }
-			if offset := slices.IndexFunc(updates[nextIndex:], isSamePush); offset >= 0 {
-				nextIndex += offset + 1
-			} else if entry.IsPush && entry.Tip != oldTip {
-				if graph.FindMergeBase(oldTip, entry.Tip) != oldTip {
-					update.RemovedTip = oldTip
-				}
-				updates, nextIndex = slices.Insert(updates, nextIndex, update), nextIndex+1
-			}
-			oldTip = entry.Tip
-		}
-	}
-	return updates, graph.Err
-}
-
 // settleObsoleteUpdates ends the reports of the lost updates that the
 // clone has superseded, and of the fast-forwards that their branch has again.
 func (c *refCheck) settleObsoleteUpdates(ctx context.Context) error {
 	var queries []api.BranchRevision
 	for _, update := range c.record.Updates {
 		if update.IsLost && update.IsFastForward() {
-			queries = append(queries, buildUpdateQuery(update))
+			queries = append(queries, resend.BuildUpdateQuery(update))
 		}
 	}
 	isMissing, err := positions.FindMissingRevisions(ctx, c.server, queries)
 	var obsolete []localstate.RefUpdate
 	graph := NewCommitGraph(ctx, c.repo)
 	for index, update := range c.record.Updates {
-		if update.IsLost && (update.IsFastForward() && !isMissing[buildUpdateQuery(update)] ||
+		if update.IsLost && (update.IsFastForward() && !isMissing[resend.BuildUpdateQuery(update)] ||
 			resend.IsSuperseded(update, c.record.Updates[index+1:], graph)) {
 			obsolete = append(obsolete, update)
 		}

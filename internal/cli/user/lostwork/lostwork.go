@@ -78,11 +78,7 @@ func KeepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, refNa
 }
 
 // KeepIfProvisional protects the commit of an accepted push that only one replica has stored.
-func KeepIfProvisional(
-	ctx context.Context, server *connection.Connection,
-	request gittransfer.PushRequest,
-	result gittransfer.PushResult,
-) error {
+func KeepIfProvisional(ctx context.Context, server *connection.Connection, request gittransfer.PushRequest, result gittransfer.PushResult) error {
 	if !(remote.PushReport{Messages: result.Messages}).IsProvisional() {
 		return nil
 	}
@@ -134,7 +130,7 @@ func (d *Detector) RefuseLostScope(ctx context.Context, branch api.Branch) error
 	}
 	return advice.Refuse(api.CodeAmbiguousScope,
 		"Branch "+explain.FormatName(branch.Name)+" was in scope "+explain.FormatName(last.Scope)+" before the server lost it. Nothing was pushed.",
-		advice.NewRemedy("Create it there again", advice.Script{{"git", "push", "-u", "-o", "scope=" + last.Scope, d.repo.Remote, branch.Name}}))
+		advice.NewRemedy("Create it there again", advice.Run("git push -u -o", "scope="+last.Scope, d.repo.Remote, branch.Name)))
 }
 
 // RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused

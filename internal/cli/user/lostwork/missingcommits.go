@@ -83,15 +83,15 @@ func (c *refCheck) listMissingAncestors(branch string, tip oid.ID) []history.Com
 	return commits
 }
 
-// commitGraph implements resend.History on a clone. After a failure of Git, its answers are invalid and err is set.
-type commitGraph struct {
+// CommitGraph implements resend.History on a clone. After a failure of Git, its answers are invalid and Err is set.
+type CommitGraph struct {
 	findMergeBase func(left, right oid.ID) (oid.ID, error)
 	Err           error
 }
 
 // NewCommitGraph returns a graph in which a commit that the clone lacks has no merge base.
-func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *commitGraph {
-	return &commitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
+func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *CommitGraph {
+	return &CommitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
 		if absent, err := repo.ListMissingCommits(ctx, left, right); err != nil || len(absent) > 0 {
 			return oid.Zero, err
 		}
@@ -100,7 +100,7 @@ func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *commitGraph 
 }
 
 // FindMergeBase implements resend.History.
-func (g *commitGraph) FindMergeBase(left, right oid.ID) (base oid.ID) {
+func (g *CommitGraph) FindMergeBase(left, right oid.ID) (base oid.ID) {
 	if g.Err == nil && !left.IsZero() && !right.IsZero() {
 		base, g.Err = g.findMergeBase(left, right)
 	}

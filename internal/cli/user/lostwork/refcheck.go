@@ -228,7 +228,7 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []history.KeptR
 }
 
 // isRemovedByClone reports whether a recorded forced update or deletion has taken ref.Commit off its branch, and no lost push has put it back.
-func (c *refCheck) isRemovedByClone(ref history.KeptRef, graph *commitGraph) bool {
+func (c *refCheck) isRemovedByClone(ref history.KeptRef, graph *CommitGraph) bool {
 	return !c.lostPushes[branchCommit{ref.Branch, ref.Commit}].IsLost && slices.ContainsFunc(c.record.Updates, func(update localstate.RefUpdate) bool {
 		return update.Ref == api.BranchRefPrefix+ref.Branch &&
 			graph.FindMergeBase(ref.Commit, update.RemovedTip) == ref.Commit && graph.FindMergeBase(ref.Commit, update.NewTip) != ref.Commit

@@ -269,3 +269,8 @@ func isNoConflictOf(merge rewrite.Merge) func(path string) bool {
 	isConflict := pathspec.MatchFiles(merge.Conflicts)
 	return func(path string) bool { return !isConflict(path) }
 }
+
+// ListEditedPaths returns the path of each of p.Locks.
+func (p *MergePlan) ListEditedPaths() []string {
+	return sliceutil.MapSlice(p.Locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) })
+}

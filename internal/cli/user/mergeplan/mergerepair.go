@@ -5,13 +5,11 @@ import (
 	"context"
 	"slices"
 
-	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/rewrite"
-	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -46,7 +44,7 @@ func RepairBranchOnto(
 		if err := checkResolutionsOnto(repo, merge, plan, onto, isDropped); err != nil {
 			return rewrite.Resolution{}, err
 		}
-		editedPaths := sliceutil.MapSlice(plan.Locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) })
+		editedPaths := plan.ListEditedPaths()
 		conflicts := slices.Concat(plan.UndecidedPaths, plan.StalePaths, plan.TextConflicts)
 		if slices.ContainsFunc(slices.Concat(editedPaths, conflicts), isDropped) {
 			result.SquashedSources = append(result.SquashedSources, merge.Theirs)

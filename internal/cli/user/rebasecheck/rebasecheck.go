@@ -79,17 +79,18 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 	if err != nil || pushed.IsZero() {
 		return err
 	}
-	job, err := merging.NewMerger(repo, server, store, reporter).PrepareMerge(ctx, repo.Branch, merge.Options{})
+	merger := merging.NewMerger(repo, server, store, reporter)
+	job, err := merger.PrepareMerge(ctx, repo.Branch, merge.Options{})
 	if err != nil || job.Theirs.IsZero() {
 		return err
 	}
 	if isOnServer, err := repo.IsAncestor(ctx, pushed, job.Theirs); err != nil || !isOnServer {
 		return err
 	}
-	if err := merging.NewMerger(repo, server, store, reporter).BuildMerge(ctx, &job); err != nil || len(job.Plan.StalePaths) > 0 {
+	if err := merger.BuildMerge(ctx, &job); err != nil || len(job.Plan.StalePaths) > 0 {
 		return err
 	}
-	needsLock := pathspec.MatchFiles(sliceutil.MapSlice(job.Plan.Locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) }))
+	needsLock := pathspec.MatchFiles(job.Plan.ListEditedPaths())
 	reports, err := filestate.NewChecker(repo, server, store, reporter).AssessChanges(ctx)
 	if err != nil || slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.IsUnpushableEdit() && needsLock(report.Path) }) {
 		return err

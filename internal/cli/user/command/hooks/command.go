@@ -22,6 +22,9 @@ const maxCredentialMessageSize = 64 << 10
 // ListHelperCommands returns the commands that Git and git-causal itself run.
 func ListHelperCommands(a *invocation.Invocation) []*cobra.Command {
 	return []*cobra.Command{{
+		// It accepts every merge. A clone can have a pre-merge-commit hook of an earlier release, which runs it.
+		Use: "check-merge", Hidden: true, Args: cobra.NoArgs, Run: func(*cobra.Command, []string) {},
+	}, {
 		Use: remote.CredentialSubcommand + " ACTION", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			message, err := io.ReadAll(io.LimitReader(a.Stdin, maxCredentialMessageSize))

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -35,20 +36,19 @@ type DriverFiles struct {
 // conflict markers would be committed as an asset.
 func ResolveMerge(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, files DriverFiles) error {
 	reply, theirs, err := planDriverFiles(ctx, repo, server, files)
-	switch {
-	case err != nil && !connection.IsOffline(err):
+	if err != nil && !connection.IsOffline(err) {
 		return cmp.Or(protectUncommittedEdit(ctx, repo, files), err)
-	case reply == nil || len(reply.Conflicts) > 0:
-		return cmp.Or(protectUncommittedEdit(ctx, repo, files), refuseDriverFiles(files))
-	case len(reply.Files) == 0:
-		return mergeByLine(ctx, repo, files)
-	case len(listMergeHeads()) == 0 && repo.GetOperationInProgress() != "rebase":
-		// A cherry-pick selects one change, and the order of two links does not say whether the later one has the earlier one's.
-		return cmp.Or(protectUncommittedEdit(ctx, repo, files), refuseDriverFiles(files))
-	case reply.Files[0].Revision == theirs:
-		return files.selectTheirs()
 	}
-	return nil
+	switch merge.ChooseDriverAction(reply, theirs, len(listMergeHeads()) == 0 && repo.GetOperationInProgress() != "rebase") {
+	case merge.DriverMergeLines:
+		return mergeByLine(ctx, repo, files)
+	case merge.DriverKeepOurs:
+		return nil
+	case merge.DriverTakeTheirs:
+		return files.selectTheirs()
+	default:
+		return cmp.Or(protectUncommittedEdit(ctx, repo, files), refuseDriverFiles(files))
+	}
 }
 
 func (f DriverFiles) selectTheirs() error {

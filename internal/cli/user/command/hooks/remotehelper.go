@@ -144,12 +144,7 @@ func prefetchAfterTransfer(
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.
-func checkBeforeTransfer(
-	ctx context.Context,
-	remoteName string,
-	credentials remote.Credentials,
-	reporter notice.Reporter,
-) error {
+func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter notice.Reporter) error {
 	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
 	if err != nil {
 		return nil // A bare repository has no branch to rebase, and must still fetch.
@@ -159,12 +154,13 @@ func checkBeforeTransfer(
 		return nil
 	}
 	_, _, _ = clone.Server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.
-	missing, isRewound, _ := lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).FindMissingWork(ctx)
+	detector := lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter)
+	missing, isRewound, _ := detector.FindMissingWork(ctx)
 	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
 	if len(missing) > 0 && isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
 		return advice.Refuse(refusal.CodeLocalEdits, lostwork.DescribeMissingWork(missing),
 			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
 	}
-	lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).NotifyMissingWork(missing)
+	detector.NotifyMissingWork(missing)
 	return nil
 }

@@ -245,7 +245,7 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 			return tip, err
 		}
 		// A version that needs a lock or a choice would be refused again.
-		editedPaths := sliceutil.MapSlice(plan.Locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) })
+		editedPaths := plan.ListEditedPaths()
 		refusedPaths := slices.Concat(editedPaths, plan.UndecidedPaths, plan.StalePaths, plan.TextConflicts)
 		if len(refusedPaths) == 0 {
 			merge.Conflicts = nil

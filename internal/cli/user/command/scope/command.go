@@ -3,8 +3,6 @@ package scope
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +10,7 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/plan/scope"
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
@@ -67,7 +66,7 @@ func newArchiveCommand(a *invocation.Invocation) *cobra.Command {
 		Short: "Make a scope refuse locks and pushes (admins only)",
 		Args:  cobra.ExactArgs(1),
 		RunE: invocation.WithResult(a, renderScopes, func(ctx context.Context, clone *workspace.Workspace, arguments []string) (ScopesResult, error) {
-			scopes, err := ArchiveScope(ctx, clone.Server, arguments[0], !isUndo)
+			scopes, err := clone.Server.ArchiveScope(ctx, api.ArchiveScopeRequest{Scope: arguments[0], Archived: !isUndo})
 			return ScopesResult{ScopeList: scopes}, err
 		}),
 	}
@@ -95,38 +94,14 @@ func newPatternsCommand(a *invocation.Invocation) *cobra.Command {
 		Short:   "Put matching new branches in SCOPE, or each in a scope of its own (admins only)",
 		Example: "  git causal scope patterns add \"release/*\"",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE:    editPatterns(addPattern),
+		RunE:    editPatterns(scope.AddPattern),
 	}, &cobra.Command{
 		Use:   "remove PATTERN",
 		Short: "Remove a pattern (admins only)",
 		Args:  cobra.ExactArgs(1),
-		RunE:  editPatterns(removePattern),
+		RunE:  editPatterns(scope.RemovePattern),
 	})
 	return command
-}
-
-func findPattern(patterns []api.ScopePattern, pattern string) int {
-	return slices.IndexFunc(patterns, func(other api.ScopePattern) bool { return other.Pattern == pattern })
-}
-
-func addPattern(patterns []api.ScopePattern, arguments []string) ([]api.ScopePattern, error) {
-	added := api.ScopePattern{Pattern: arguments[0]}
-	if len(arguments) > 1 {
-		added.Scope = arguments[1]
-	}
-	if index := findPattern(patterns, added.Pattern); index >= 0 {
-		return slices.Replace(patterns, index, index+1, added), nil
-	}
-	return append(patterns, added), nil
-}
-
-func removePattern(patterns []api.ScopePattern, arguments []string) ([]api.ScopePattern, error) {
-	index := findPattern(patterns, arguments[0])
-	if index < 0 {
-		return nil, advice.Refuse(api.CodeNotFound, fmt.Sprintf("There is no pattern %q.", arguments[0]),
-			advice.NewRemedy("List the patterns", advice.Run("git causal scope patterns")))
-	}
-	return slices.Delete(patterns, index, index+1), nil
 }
 
 func renderPatterns(w *output.TextWriter, scopes api.ScopeList) {

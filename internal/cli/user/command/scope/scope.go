@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/plan/scope"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
 )
@@ -43,38 +44,38 @@ func ListScopes(ctx context.Context, repo *gitrepo.Repository, server *connectio
 // not have yet. trunk defaults to name. startPoint defaults to the local branch
 // trunk, or else to the base revision, which publishes nothing.
 func CreateScope(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, name, trunk, startPoint string) (api.Scope, error) {
-	scope := api.Scope{Name: name, Trunk: cmp.Or(trunk, name)}
+	created := api.Scope{Name: name, Trunk: cmp.Or(trunk, name)}
 	scopes, _, err := server.ListScopes(ctx)
 	if err != nil {
-		return scope, err
+		return created, err
 	}
-	if slices.ContainsFunc(scopes.Scopes, func(other api.Scope) bool { return other.Name == name }) {
-		return scope, advice.Refuse(api.CodeConflict, "Scope "+explain.FormatName(name)+" already exists.", advice.NewRemedy("List the scopes", advice.Run("git causal scope list")))
+	existing, _, err := server.GetBranch(ctx, created.Trunk)
+	if branches.IsUnpushedBranch(existing, err) {
+		err = nil
 	}
-	if existing, _, err := server.GetBranch(ctx, scope.Trunk); !branches.IsUnpushedBranch(existing, err) {
-		return scope, cmp.Or(err, error(advice.Refuse(api.CodeConflict,
-			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
-			advice.NewRemedy("Name a new branch as the trunk", advice.Run("git causal scope create", name).With("--trunk BRANCH")))))
+	if err := cmp.Or(scope.RefuseCreation(name, scopes.Scopes, existing), err); err != nil {
+		return created, err
 	}
-	commit, err := repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
+	commit, err := repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+created.Trunk))
 	if err != nil {
-		return scope, err
+		return created, err
 	}
 	isLocalBranch := startPoint == "" && !commit.IsZero()
 	if startPoint == "" {
 		commit = cmp.Or(commit, repo.SharedBase)
 	}
 	if commit.IsZero() {
-		return scope, advice.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
+		return created, advice.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
 	}
-	if _, err := push.NewPusher(repo, server, store, reporter).Push(ctx, gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
-		return scope, err
+	request := gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + created.Trunk, Options: []string{api.PushOptionScope + "=" + name}}
+	if _, err := push.NewPusher(repo, server, store, reporter).Push(ctx, request); err != nil {
+		return created, err
 	}
 	if isLocalBranch {
-		push.ReportRecordFailure(reporter, gittransfer.RecordPush(ctx, repo, scope.Trunk, commit))
-		return scope, nil
+		push.ReportRecordFailure(reporter, gittransfer.RecordPush(ctx, repo, created.Trunk, commit))
+		return created, nil
 	}
-	return scope, server.FetchCommits(ctx, []string{scope.Trunk}, nil)
+	return created, server.FetchCommits(ctx, []string{created.Trunk}, nil)
 }
 
 // EditPatterns replaces the name patterns by what edit makes of them.
@@ -88,9 +89,4 @@ func EditPatterns(ctx context.Context, server *connection.Connection, edit func(
 		return scopes, err
 	}
 	return server.SetPatterns(ctx, api.SetPatternsRequest{Patterns: patterns, Expected: scopes.Patterns})
-}
-
-// ArchiveScope archives a scope, or reopens it.
-func ArchiveScope(ctx context.Context, server *connection.Connection, name string, isArchived bool) (api.ScopeList, error) {
-	return server.ArchiveScope(ctx, api.ArchiveScopeRequest{Scope: name, Archived: isArchived})
 }

@@ -87,3 +87,35 @@ func GroupLockRequests(locks []api.PlannedLock, currentBranch string) (requests 
 	}
 	return requests
 }
+
+// DriverAction is what the merge driver does with one file.
+type DriverAction int
+
+// Values of DriverAction.
+const (
+	// DriverConflict leaves the choice to the user.
+	DriverConflict DriverAction = iota
+	// DriverMergeLines merges a file that has no chain as text.
+	DriverMergeLines
+	// DriverKeepOurs keeps the current version, which is the later link.
+	DriverKeepOurs
+	// DriverTakeTheirs takes the other version, which is the later link.
+	DriverTakeTheirs
+)
+
+// ChooseDriverAction applies reply, which is nil if the server gave none. theirsRevision stands for the other side in it.
+// isPick reports a cherry-pick, revert or stash. That selects one change, and the order of two links does not say
+// whether the later one has the earlier one's.
+func ChooseDriverAction(reply *api.MergeReply, theirsRevision string, isPick bool) DriverAction {
+	switch {
+	case reply == nil || len(reply.Conflicts) > 0:
+		return DriverConflict
+	case len(reply.Files) == 0:
+		return DriverMergeLines
+	case isPick:
+		return DriverConflict
+	case reply.Files[0].Revision == theirsRevision:
+		return DriverTakeTheirs
+	}
+	return DriverKeepOurs
+}

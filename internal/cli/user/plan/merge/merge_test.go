@@ -36,3 +36,24 @@ func TestGroupLockRequestsSeparatesEachBasis(t *testing.T) {
 		{Branch: "main", Paths: []string{"e"}, MergedRevisions: merged, SkipMergeable: true},
 	}, requests)
 }
+
+func TestDriverTakesTheLaterLinkOnlyInAMergeOrRebase(t *testing.T) {
+	takeRevision := func(revision string) *api.MergeReply {
+		return &api.MergeReply{Files: []api.PlannedFile{{Revision: revision}}}
+	}
+	for name, test := range map[string]struct {
+		reply    *api.MergeReply
+		isPick   bool
+		expected DriverAction
+	}{
+		"offline":            {nil, false, DriverConflict},
+		"conflict":           {&api.MergeReply{Conflicts: []api.MergeConflict{{}}}, false, DriverConflict},
+		"no chain":           {&api.MergeReply{}, true, DriverMergeLines},
+		"ours is later":      {takeRevision("ours"), false, DriverKeepOurs},
+		"theirs is later":    {takeRevision("theirs"), false, DriverTakeTheirs},
+		"pick of a later":    {takeRevision("theirs"), true, DriverConflict},
+		"pick of an earlier": {takeRevision("ours"), true, DriverConflict},
+	} {
+		require.Equal(t, test.expected, ChooseDriverAction(test.reply, "theirs", test.isPick), name)
+	}
+}
