@@ -42,18 +42,18 @@ func (l LocalFiles) Add(path string) {
 	}
 }
 
-// AddUncommitted adds the changes of the index and the working tree, which replace the entries of unpushed commits.
+// AddUncommitted adds all changes of the index and the working tree.
 func (l LocalFiles) AddUncommitted(ctx context.Context, repo *gitrepo.Repository) error {
 	changes, err := snapshot.ListChanges(ctx, repo)
-	for _, change := range changes {
-		l[filekey.FromPath(change.Path)] = LocalFile{
-			change.Path,
-			ChangeUncommitted,
-			change.IsMissing,
-			change.IsUnmerged(),
-		}
-	}
+	l.AddChanges(changes)
 	return err
+}
+
+// AddChanges adds uncommitted changes, which replace the entries of unpushed commits.
+func (l LocalFiles) AddChanges(changes []snapshot.Change) {
+	for _, change := range changes {
+		l[filekey.FromPath(change.Path)] = LocalFile{change.Path, ChangeUncommitted, change.IsMissing, change.IsUnmerged()}
+	}
 }
 
 // HasPath reports whether path has an entry, in any letter case.
@@ -75,6 +75,15 @@ func (l LocalFiles) ListPaths() []string {
 
 // ScanChanges returns the files that differ from the base revision, now or in an unpushed commit.
 func ScanChanges(ctx context.Context, repo *gitrepo.Repository) (LocalFiles, error) {
+	files, err := ListUnpushedFiles(ctx, repo)
+	if err != nil {
+		return nil, err
+	}
+	return files, files.AddUncommitted(ctx, repo)
+}
+
+// ListUnpushedFiles is ScanChanges without the uncommitted changes.
+func ListUnpushedFiles(ctx context.Context, repo *gitrepo.Repository) (LocalFiles, error) {
 	files := LocalFiles{}
 	differences, err := repo.Diff(ctx, repo.BaseRevision, repo.Head)
 	if err != nil {
@@ -92,5 +101,5 @@ func ScanChanges(ctx context.Context, repo *gitrepo.Repository) (LocalFiles, err
 	for _, path := range paths {
 		files[filekey.FromPath(path)] = LocalFile{Path: path, Change: ChangeUnpushed}
 	}
-	return files, files.AddUncommitted(ctx, repo)
+	return files, nil
 }

@@ -68,7 +68,7 @@ func listBranchesChangedUnder(ctx context.Context, repo *gitrepo.Repository, loc
 func (c *Checker) addBranchEdits(
 	ctx context.Context, branch string, recentTip oid.ID, locks []api.Lock, edits LockedEdits,
 ) error {
-	unpushed, err := FindUnpushedEdits(ctx, c.repo, branch)
+	unpushed, err := FindUnpushedEdits(ctx, c.repo, branch, locks)
 	if err != nil {
 		return err
 	}
@@ -119,15 +119,17 @@ func RefuseLockedEdits(repo *gitrepo.Repository, locks []api.Lock, edits LockedE
 	return combined
 }
 
-// FindUnpushedEdits includes the uncommitted changes of the worktree, if any, that is on branch.
-func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch string) (edits localcarry.UnpushedEdits, err error) {
+// FindUnpushedEdits includes the uncommitted changes of the worktree, if any, that is on branch. Of those it examines only the files of locks.
+func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch string, locks []api.Lock) (edits localcarry.UnpushedEdits, err error) {
 	if edits.IsCommitted, err = FindUnpushedFiles(ctx, repo, branch); err != nil {
 		return edits, err
 	}
 	if branch == repo.Branch {
 		edits.SubmitCommand, edits.PathPrefix = advice.Run("git causal submit"), repo.GetRelativePath("")
-		edits.Changes, err = changeset.ScanChanges(ctx, repo)
-		return edits, err
+		if edits.Changes, err = changeset.ListUnpushedFiles(ctx, repo); err != nil {
+			return edits, err
+		}
+		return edits, addLockedChanges(ctx, repo, locks, edits.Changes)
 	}
 	worktree, err := repo.OpenWorktree(ctx, branch)
 	if worktree == nil {
@@ -136,7 +138,13 @@ func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch str
 	}
 	defer worktree.Close()
 	edits.SubmitCommand, edits.Changes = advice.Run("git -C", worktree.Root).With("causal submit"), changeset.LocalFiles{}
-	return edits, edits.Changes.AddUncommitted(ctx, worktree)
+	return edits, addLockedChanges(ctx, worktree, locks, edits.Changes)
+}
+
+func addLockedChanges(ctx context.Context, repo *gitrepo.Repository, locks []api.Lock, files changeset.LocalFiles) error {
+	changes, err := snapshot.ListChangesAt(ctx, repo, sliceutil.MapSlice(lockset.ExpandLocks(locks), lockset.GetLockPath))
+	files.AddChanges(changes)
+	return err
 }
 
 // FindUnpushedFiles returns the files that the unpushed commits of a local branch change.

@@ -171,12 +171,12 @@ func scanUnchosenChanges(ctx context.Context, repo *gitrepo.Repository) ([]snaps
 	return listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, nil))
 }
 
-// MarkUnchosenChanges corrects the reports of the files that an unfinished checkout may have changed.
-func MarkUnchosenChanges(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, reports []filestate.FileReport) error {
+// MarkUnchosenChanges corrects the reports of the files that an unfinished checkout may have changed. changes are all uncommitted ones.
+func MarkUnchosenChanges(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, changes []snapshot.Change, reports []filestate.FileReport) error {
 	if !slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.Change == changeset.ChangeUncommitted }) {
 		return nil
 	}
-	unchosen, err := scanUnchosenChanges(ctx, repo)
+	unchosen, err := listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, nil))
 	if err != nil || len(unchosen) == 0 {
 		return err
 	}

@@ -73,7 +73,7 @@ func (r *Reconciler) findEditsSinceUnlock(ctx context.Context, ledger localstate
 		return nil, err
 	}
 	// A switch or a stash changes the content too, but leaves no edit on the current branch.
-	current, err := filestate.FindUnpushedEdits(ctx, r.repo, r.repo.Branch)
+	current, err := filestate.FindUnpushedEdits(ctx, r.repo, r.repo.Branch, locks)
 	if err != nil {
 		return nil, err
 	}

@@ -30,9 +30,14 @@ type Worktree struct {
 	Root, GitDirectory string
 }
 
+// IsSnapshotCurrent reports that the index has not been written since the last SnapshotIndex.
+func (w Worktree) IsSnapshotCurrent() bool {
+	return IsSameFile(w.getStatePath("index"), w.getStatePath(snapshotName))
+}
+
 // ReadIndexSnapshot returns the index of the last SnapshotIndex. current is the worktree's index.
 func (w Worktree) ReadIndexSnapshot(current *gitindex.File) (*gitindex.Index, error) {
-	if IsSameFile(w.getStatePath("index"), w.getStatePath(snapshotName)) {
+	if w.IsSnapshotCurrent() {
 		return current.Read()
 	}
 	snapshot, err := gitindex.NewFile(w.getStatePath(snapshotName)).Read()
@@ -44,10 +49,10 @@ func (w Worktree) ReadIndexSnapshot(current *gitindex.File) (*gitindex.Index, er
 
 // SnapshotIndex makes the current index the one that ReadIndexSnapshot returns.
 func (w Worktree) SnapshotIndex() error {
-	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
-	if IsSameFile(indexPath, snapshotPath) {
+	if w.IsSnapshotCurrent() {
 		return nil
 	}
+	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
 	fileLock := flock.New(snapshotPath+".lock", flock.SetPermissions(0o666))
 	if err := fileLock.Lock(); err != nil {
 		return err

@@ -69,53 +69,50 @@ type Result struct {
 	OtherScopeLocks lockset.OtherScopeLocks `json:"other_scope_locks"`
 }
 
+// state is what Status reads first: one scan of the working tree, beside one round trip.
+type state struct {
+	// changes are all uncommitted changes, and files also has those of the unpushed commits.
+	changes []snapshot.Change
+	files   changeset.LocalFiles
+	branch  api.Branch
+	own     lockledger.Contact
+	// networkError is that of the requests, after which branch and own may be incomplete.
+	networkError error
+}
+
+func (i *inspector) readState(ctx context.Context) (read state, err error) {
+	var network errgroup.Group
+	network.Go(func() (err error) { read.own, err = i.reconciler.Reconcile(ctx); return err })
+	network.Go(func() (err error) { read.branch, err = branches.FindOperationBranch(ctx, i.repo, i.server); return err })
+	network.Go(func() error { return i.reportDiverged(ctx) })
+	read.changes, err = snapshot.ListChanges(ctx, i.repo)
+	if read.networkError = network.Wait(); err != nil {
+		return read, err
+	}
+	if read.files, err = changeset.ListUnpushedFiles(ctx, i.repo); err != nil {
+		return read, err
+	}
+	read.files.AddChanges(read.changes)
+	if read.networkError == nil && read.branch.Name != i.repo.Branch && !i.repo.TrackingTip.IsZero() {
+		read.files, read.networkError = branches.RescanNewBranch(ctx, i.repo, read.files)
+	}
+	return read, nil
+}
+
 // Status reports on the changed files and the user's locks that arguments
 // select, and on each file that they name.
 func (i *inspector) Status(ctx context.Context, arguments []string) (Result, error) {
-	var (
-		files          changeset.LocalFiles
-		branch         api.Branch
-		own            lockledger.Contact
-		local, network errgroup.Group
-	)
-	local.Go(func() (err error) { files, err = changeset.ScanChanges(ctx, i.repo); return err })
-	network.Go(func() (err error) { own, err = i.reconciler.Reconcile(ctx); return err })
-	network.Go(func() (err error) { branch, err = branches.FindOperationBranch(ctx, i.repo, i.server); return err })
-	network.Go(func() error { return i.reportDiverged(ctx) })
-	networkError := network.Wait()
-	if err := local.Wait(); err != nil {
+	read, err := i.readState(ctx)
+	if err != nil {
 		return Result{}, err
 	}
-	if networkError == nil && branch.Name != i.repo.Branch && !i.repo.TrackingTip.IsZero() {
-		files, networkError = branches.RescanNewBranch(ctx, i.repo, files)
-	}
-	result := Result{Branch: i.repo.GetOperationBranch(), Scope: branch.Scope, Freshness: filestate.NewFreshness(time.Now(), false)}
-	if branch.Scope != "" {
-		// A replica without a majority still has newer records than the view.
-		network.Go(func() error {
-			return cmp.Or(lockledger.RememberScope(i.repo, i.store, branch), i.reconciler.RefreshViewQuickly(ctx, branch.Scope))
-		})
-	}
-	var refusedPaths []string
-	if networkError == nil {
-		refusedPaths, networkError = i.planner.AddRefusedCarries(ctx, branch.Scope, files)
-	}
-	if networkError == nil {
-		if files, networkError = selectFiles(i.repo, i.server, files, own.Locks, branch.Scope, arguments); networkError == nil {
-			result.Files, networkError = i.checker.AssessOnline(ctx, branch, files)
-			submission.MarkInseparableCarries(result.Files, refusedPaths)
-		}
-	}
-	err := cmp.Or(network.Wait(), networkError)
+	result, err := i.getOnlineStatus(ctx, read, arguments)
 	// An empty repository has no branch to ask about, and the empty view is exact.
 	if isEmpty := api.GetCode(err) == api.CodeUnknownBranch; isEmpty || connection.IsOffline(err) {
-		result, err = i.getOfflineStatus(ctx, files, arguments)
+		result, err = i.getOfflineStatus(ctx, read.files, arguments)
 		result.IsOffline = !isEmpty
 	}
 	if err != nil {
-		return result, err
-	}
-	if result.OtherScopeLocks, err = lockset.ListOtherScopeLocks(i.repo, i.server, i.store, result.Scope, arguments); err != nil {
 		return result, err
 	}
 	var shownLocks []api.Lock
@@ -124,40 +121,65 @@ func (i *inspector) Status(ctx context.Context, arguments []string) (Result, err
 			shownLocks = append(shownLocks, *file.Lock)
 		}
 	}
-	result.Waiters = own.Waiters.SelectLocks(shownLocks)
-	if err := i.checker.MarkEditsOnOtherBranches(ctx, result.Files); err != nil {
+	result.Waiters = read.own.Waiters.SelectLocks(shownLocks)
+	if result.OtherScopeLocks, err = lockset.ListOtherScopeLocks(i.repo, i.server, i.store, result.Scope, arguments); err != nil {
 		return result, err
 	}
-	if err := mergeplan.MarkConfirmedDiscards(ctx, i.repo, i.store, result.Files); err != nil {
-		return result, err
+	return result, i.correctReports(ctx, &result, read.changes, arguments)
+}
+
+// getOnlineStatus asks the server about the selected files, and refreshes the view meanwhile.
+func (i *inspector) getOnlineStatus(ctx context.Context, read state, arguments []string) (result Result, err error) {
+	result = Result{Branch: i.repo.GetOperationBranch(), Scope: read.branch.Scope, Freshness: filestate.NewFreshness(time.Now(), false)}
+	var refresh errgroup.Group
+	defer func() { err = cmp.Or(refresh.Wait(), err) }()
+	if read.branch.Scope != "" {
+		// A replica without a majority still has newer records than the view.
+		refresh.Go(func() error {
+			return cmp.Or(lockledger.RememberScope(i.repo, i.store, read.branch), i.reconciler.RefreshViewQuickly(ctx, read.branch.Scope))
+		})
 	}
-	if err := submission.MarkAmendedCarries(ctx, i.repo, i.server, result.Files); err != nil {
-		return result, err
+	if read.networkError != nil {
+		return result, read.networkError
 	}
-	if err := guard.MarkUnchosenChanges(ctx, i.repo, i.reporter, result.Files); err != nil {
-		return result, err
-	}
-	result.Taken, err = i.listTakenFiles(ctx, result, arguments)
+	refusedPaths, err := i.planner.AddRefusedCarries(ctx, read.branch.Scope, read.files)
 	if err != nil {
 		return result, err
 	}
-	if err := i.markUnchosenEdits(ctx, &result); err != nil {
+	files, err := selectFiles(i.repo, i.server, read.files, read.own.Locks, read.branch.Scope, arguments)
+	if err != nil {
 		return result, err
 	}
-	if err := guard.MarkPlaceholders(ctx, i.repo, result.Files); err != nil {
-		return result, err
-	}
-	if len(arguments) == 0 {
-		if err := prefetch.ReportPlaceholders(ctx, i.repo, i.reporter); err != nil {
-			return result, err
+	result.Files, err = i.checker.AssessOnline(ctx, read.branch, files)
+	submission.MarkInseparableCarries(result.Files, refusedPaths)
+	return result, err
+}
+
+// correctReports adds to result what only the clone knows. A later correction of a file replaces an earlier one.
+func (i *inspector) correctReports(ctx context.Context, result *Result, changes []snapshot.Change, arguments []string) error {
+	for _, correct := range []func() error{
+		func() error { return i.checker.MarkEditsOnOtherBranches(ctx, result.Files) },
+		func() error { return mergeplan.MarkConfirmedDiscards(ctx, i.repo, i.store, result.Files) },
+		func() error { return submission.MarkAmendedCarries(ctx, i.repo, i.server, result.Files) },
+		func() error { return guard.MarkUnchosenChanges(ctx, i.repo, i.reporter, changes, result.Files) },
+		func() (err error) { result.Taken, err = i.listTakenFiles(ctx, *result, changes, arguments); return err },
+		func() error { return i.markUnchosenEdits(ctx, result) },
+		func() error { return guard.MarkPlaceholders(ctx, i.repo, result.Files) },
+		func() error {
+			if len(arguments) > 0 {
+				return nil
+			}
+			return prefetch.ReportPlaceholders(ctx, i.repo, i.reporter)
+		},
+		func() error { return i.markLostContents(ctx, *result) },
+		func() error { return i.adviseDuringOperation(ctx, *result, changes) },
+	} {
+		if err := correct(); err != nil {
+			return err
 		}
 	}
-	if err := i.markLostContents(ctx, result); err != nil {
-		return result, err
-	}
-	err = i.adviseDuringOperation(ctx, result)
 	markReadOnlyFiles(i.repo, result.Files)
-	return result, err
+	return nil
 }
 
 // markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
@@ -171,14 +193,10 @@ func markReadOnlyFiles(repo *gitrepo.Repository, reports []filestate.FileReport)
 }
 
 // adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.
-func (i *inspector) adviseDuringOperation(ctx context.Context, result Result) error {
+func (i *inspector) adviseDuringOperation(ctx context.Context, result Result, changes []snapshot.Change) error {
 	operation := i.repo.GetOperationInProgress()
 	if operation == "" {
 		return nil
-	}
-	changes, err := snapshot.ListChanges(ctx, i.repo)
-	if err != nil {
-		return err
 	}
 	isResolved := !slices.ContainsFunc(changes, snapshot.Change.IsUnmerged)
 	abortCommand, err := branches.BuildAbortCommand(ctx, i.repo)

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -44,17 +45,13 @@ func (i *inspector) markUnchosenEdits(ctx context.Context, status *Result) error
 
 // listTakenFiles returns the carried files that arguments select, and the retracted edits and other users' unlanded
 // edits that any other change in status brings.
-func (i *inspector) listTakenFiles(ctx context.Context, status Result, arguments []string) ([]filestate.TakenFile, error) {
+func (i *inspector) listTakenFiles(ctx context.Context, status Result, changes []snapshot.Change, arguments []string) ([]filestate.TakenFile, error) {
 	local, err := localcarry.ReadCarries(ctx, i.repo, i.server, i.store, api.Branch{Name: status.Branch, Scope: status.Scope}, i.repo.Head)
 	if err != nil {
 		return nil, err
 	}
 	local.Changes = changeset.LocalFiles{}
-	if len(local.Files) > 0 {
-		if err := local.Changes.AddUncommitted(ctx, i.repo); err != nil {
-			return nil, err
-		}
-	}
+	local.Changes.AddChanges(changes)
 	isPublished := local.FindNeeded(local.HasEdit)
 	filter, err := selection.ParseFilter(i.repo, arguments)
 	taken := []filestate.TakenFile{}
