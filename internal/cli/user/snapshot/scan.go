@@ -66,7 +66,7 @@ func ListChangedPaths(changes []Change, isSelected func(Change) bool) (paths []s
 func ListChanges(ctx context.Context, repo *gitrepo.Repository) ([]Change, error) {
 	var untracked []Change
 	var listing errgroup.Group
-	listing.Go(func() (err error) { untracked, err = listUntrackedFiles(ctx, repo, nil); return err })
+	listing.Go(func() (err error) { untracked, err = listAllUntrackedFiles(ctx, repo); return err })
 	changes, err := ListTrackedChanges(ctx, repo, nil)
 	err = cmp.Or(listing.Wait(), err)
 	return append(changes, untracked...), err
@@ -113,6 +113,22 @@ func matchPathsBelow(roots []string) func(path string) bool {
 		}
 		return key != "."
 	}
+}
+
+// listAllUntrackedFiles asks Git only about the paths that the index lacks, because Git reads one directory at a time.
+func listAllUntrackedFiles(ctx context.Context, repo *gitrepo.Repository) ([]Change, error) {
+	index, err := repo.Index.Read()
+	if err != nil {
+		return nil, err
+	}
+	paths := repo.GetWorktree().ListUnindexedPaths(index, maxPathspecCount)
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	if slices.Contains(paths, ".") {
+		paths = nil
+	}
+	return listUntrackedFiles(ctx, repo, paths)
 }
 
 // listUntrackedFiles leaves the ignore rules to Git, which lists a nested repository as a directory. paths is nil for the whole tree.
