@@ -3,6 +3,8 @@ package artist_test
 import (
 	"math/rand/v2"
 	"net/url"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,22 @@ func TestSmallEditOfALargeAssetIsSentAndFetchedAsADelta(t *testing.T) {
 	require.Less(t, countBytes(alice, "submit", "-m", "Add a pier", harbor), size/50)
 	require.Less(t, countBytes(bob, "lock", "--sync", harbor), size/50)
 	require.True(t, bob.ReadFile(harbor) == edited, "the synced file differs")
+}
+
+func TestCloneCopiesLargeFilesItselfAndGitAgrees(t *testing.T) {
+	s := newStudio(t)
+	content := strings.Repeat("harbor v1", 1<<20)
+	alice := s.joinWithClone("alice", "a")
+	alice.edit(harbor, content)
+	alice.edit(crate, content+"crate")
+	for directory, arguments := range map[string][]string{"full": nil, "sparse": {"--dir", "Maps"}} {
+		bob := artist{s.cluster.NewUserShell("bob"), t}
+		bob.runCausal(append([]string{"clone", s.GetURL("a"), directory}, arguments...)...)
+		bob = bob.enter(directory)
+		require.True(t, bob.ReadFile(harbor) == content, "the cloned file differs")
+		bob.expectFile(docks, "docks v0")
+		bob.expectChanges()
+		_, err := os.Stat(bob.GetPath(crate))
+		require.Equal(t, directory == "full", err == nil)
+	}
 }

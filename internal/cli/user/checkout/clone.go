@@ -174,6 +174,10 @@ func IsCheckoutUnfinished(ctx context.Context, repo *gitrepo.Repository) bool {
 // CheckOutHead fills the working tree of a clone whose checkout is unfinished. It
 // returns a *BlockedError if a file that an earlier attempt left has other content.
 func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
+	largeFiles, err := downloadHead(ctx, repo)
+	if err != nil {
+		return err
+	}
 	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
 	if err != nil {
 		return err
@@ -213,7 +217,12 @@ func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 	if repo.Progress != nil {
 		arguments = append(arguments, "-v")
 	}
-	err = gittransfer.WithProgress(repo).Run(ctx, append(arguments, repo.Head.String())...)
+	if len(largeFiles.files) > 0 {
+		err = applyWrite(ctx, repo, largeFiles)
+	}
+	if err == nil {
+		err = gittransfer.WithProgress(repo).Run(ctx, append(arguments, repo.Head.String())...)
+	}
 	var entries []gitindex.Entry
 	for _, file := range staged {
 		entries = append(entries, snapshot.NewEntry(file))
@@ -229,6 +238,43 @@ func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 	}
 	// libgit2 hashes a file that is as new as the index. It has no LFS filter, so it would list the file as edited.
 	return os.Chtimes(filepath.Join(repo.GitDirectory, "index"), time.Time{}, time.Now())
+}
+
+// minLargeFileSize is the size from which a clone's first checkout copies an LFS file itself. Git, which writes
+// all others in one run, holds each in memory and gets it from Git LFS through a pipe.
+const minLargeFileSize = 4 << 20
+
+// downloadHead gets the LFS objects of the first checkout, and returns the write of its large files.
+// It leaves the checkout whatever it cannot download, and all if the user has limited what Git LFS downloads.
+func downloadHead(ctx context.Context, repo *gitrepo.Repository) (write treeWrite, err error) {
+	if snapshot.IsSmudgeLimited(repo) {
+		return write, nil
+	}
+	files, err := lfsfiles.ListCheckoutPointers(ctx, repo, oid.Zero, repo.Head)
+	if err == nil {
+		err = lfsfiles.DownloadFiles(ctx, repo, files)
+	}
+	if err != nil {
+		return write, ctx.Err()
+	}
+	var paths []string
+	for _, file := range files {
+		if file.Pointer.Size >= minLargeFileSize {
+			write.addFile(file.File)
+			paths = append(paths, file.Path)
+		}
+	}
+	attributesFiles, err := repo.LookUpFiles(repo.Head, lfsfiles.ListAttributesPaths(paths))
+	if err != nil {
+		return write, err
+	}
+	for _, file := range slices.DeleteFunc(attributesFiles, func(file gitrepo.File) bool { return !file.Mode.IsRegular() }) {
+		write.addFile(file)
+	}
+	write.states = snapshot.FileStates{}
+	snapshot.AddFileStates(repo, write.states, snapshot.ListFilePaths(write.files)...)
+	write.tree, err = repo.Trees.GetRoot(repo.Head)
+	return write, err
 }
 
 // ListTopDirectories returns the directories at the root of HEAD.

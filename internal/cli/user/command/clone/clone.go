@@ -12,7 +12,6 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/connection"
@@ -24,7 +23,6 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workspace"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/oid"
 )
 
 // MaxDefaultCheckout is the number of files up to which a clone that names no
@@ -110,7 +108,7 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	}
 	defer clone.Close()
 	clone.Server.UseReplica(replicaURL)
-	result.OmittedDirectories, err = checkOutDirectories(ctx, clone.Repo, clone.Server, clone.Reporter, options)
+	result.OmittedDirectories, err = checkOutDirectories(ctx, clone.Repo, clone.Reporter, options)
 	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
 		err = advice.Refuse(refusal.CodeLocalEdits, "Resuming the clone would overwrite "+refusal.SummarizePaths(blocked.Paths)+", which differ from the server's versions.",
 			"Move or delete them, then run the command again.")
@@ -123,15 +121,13 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	return result, nil
 }
 
-func checkOutHead(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter) error {
+func checkOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 	// The repository's configuration is from before the sparse checkout.
 	config, err := (gitcli.Runner{Directory: repo.Root}).ReadConfig(ctx)
 	if err != nil {
 		return err
 	}
 	repo.Config = config
-	// The download precedes the check for local files. After a failure, the checkout downloads the rest.
-	_ = branches.NewTracker(repo, server, reporter).GetCache().DownloadCheckout(ctx, oid.Zero, repo.Head)
 	return checkout.CheckOutHead(ctx, repo)
 }
 
@@ -181,7 +177,7 @@ func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 }
 
 // checkOutDirectories returns the top-level directories that it left out.
-func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, options Options) ([]string, error) {
+func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, options Options) ([]string, error) {
 	if repo.Head.IsZero() {
 		return nil, nil
 	}
@@ -190,7 +186,7 @@ func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, server *
 		return nil, err
 	}
 	if options.IsFull || (isSmall && len(options.Directories) == 0) {
-		return nil, checkOutHead(ctx, repo, server, reporter)
+		return nil, checkOutHead(ctx, repo)
 	}
 	var directories []string
 	for _, argument := range options.Directories {
@@ -204,7 +200,7 @@ func checkOutDirectories(ctx context.Context, repo *gitrepo.Repository, server *
 	if err := checkout.SetSparseDirectories(ctx, repo, directories); err != nil {
 		return nil, err
 	}
-	if err := checkOutHead(ctx, repo, server, reporter); err != nil {
+	if err := checkOutHead(ctx, repo); err != nil {
 		return nil, err
 	}
 	omitted, err := checkout.ListTopDirectories(ctx, repo)
