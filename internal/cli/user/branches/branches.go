@@ -258,9 +258,6 @@ func FetchRevisions(ctx context.Context, repo *gitrepo.Repository, server *conne
 			return nil, err
 		}
 	}
-	missing, err := repo.ListMissingCommits(ctx, slices.Collect(maps.Values(revisions))...)
-	if err != nil {
-		return nil, err
-	}
+	missing := repo.Objects.ListMissing(slices.Collect(maps.Values(revisions)))
 	return revisions, server.FetchCommits(ctx, nil, missing)
 }

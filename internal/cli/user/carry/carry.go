@@ -30,6 +30,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
@@ -50,7 +51,7 @@ const (
 
 // File is the version of a file that a carry takes.
 type File struct {
-	gitrepo.File
+	trees.File
 	// PreviousID is the content that it replaced.
 	PreviousID oid.ID
 	// Revision, Author and Branch identify the edit. They are empty for an attributes file.
@@ -84,7 +85,7 @@ func NewStore(repo *gitrepo.Repository) Store { return Store{repo: repo} }
 // since another one would separate a file from its unchanged sidecars.
 func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID, error) {
 	files = slices.Clone(files)
-	entries := make([]gitrepo.File, len(files))
+	entries := make([]trees.File, len(files))
 	for index, file := range files {
 		path, err := rewrite.RespellPath(s.repo, parent, file.Path)
 		if err != nil {
@@ -93,11 +94,11 @@ func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID,
 		file.Path, file.LocalBranch = path, s.repo.Branch
 		entries[index], files[index] = file.File, file
 	}
-	tree, err := s.repo.GetTreeID(parent)
+	tree, err := s.repo.Trees.GetRoot(parent)
 	if err != nil {
 		return oid.Zero, err
 	}
-	tree, err = s.repo.ReplaceFiles(ctx, tree, entries)
+	tree, err = s.repo.Trees.ReplaceFiles(tree, entries)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -105,7 +106,7 @@ func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID,
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.repo.CreateCommit(ctx, tree, formatMessage(files, recordID), parent)
+	return s.repo.GetCommitWriter().Create(ctx, tree, formatMessage(files, recordID), parent)
 }
 
 func formatMessage(files []File, recordID string) string {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
@@ -113,7 +113,7 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 func (h *History) hasUncarriedGroupEdit(key filekey.Key) (bool, error) {
 	for _, member := range filekey.ListGroupKeys(key) {
 		if _, isCarried := h.Files[member]; !isCarried {
-			if index, err := h.findLastEdit(File{File: gitrepo.File{Path: string(member)}}); err != nil || index >= 0 {
+			if index, err := h.findLastEdit(File{File: trees.File{Path: string(member)}}); err != nil || index >= 0 {
 				return index >= 0, err
 			}
 		}
@@ -138,7 +138,7 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 			slices.Reverse(line)
 			return line, nil
 		}
-		commit, err := s.repo.ReadCommit(id)
+		commit, err := s.repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, b
 	if err != nil || forkPoint.IsZero() || forkPoint == base {
 		return unpushed, err
 	}
-	commit, err := s.repo.ReadCommit(forkPoint)
+	commit, err := s.repo.Objects.ReadCommit(forkPoint)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, b
 	if err != nil || len(files) == 0 || files[0].LocalBranch != s.repo.Branch {
 		return unpushed, err
 	}
-	isOnBranch, err := s.repo.IsAncestor(ctx, forkPoint, base)
+	isOnBranch, err := s.repo.Ancestry.IsAncestor(forkPoint, base)
 	if err != nil || isOnBranch {
 		return unpushed, err
 	}
@@ -182,7 +182,7 @@ func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, b
 
 // addCarry notes the files that the commit id still carries, if it is a carry.
 func (h *History) addCarry(id oid.ID) error {
-	commit, err := h.store.repo.ReadCommit(id)
+	commit, err := h.store.repo.Objects.ReadCommit(id)
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (h *History) addCarry(id oid.ID) error {
 	h.filesByCommit[id] = nil
 	for _, file := range recorded {
 		h.needs[file.GetKey()] = append(h.needs[file.GetKey()], file.Needs...)
-		versions, err := h.store.repo.LookUpVersions(file.Path, id, commit.Parents[0])
+		versions, err := h.store.repo.Trees.LookUpVersions(file.Path, id, commit.Parents[0])
 		if err != nil {
 			return err
 		}
@@ -226,11 +226,11 @@ func (h *History) addCarry(id oid.ID) error {
 // So does a merge in which the user chose to keep it. findLastEdit also sets IsOverwritten.
 func (h *History) findLastEdit(file File) (int, error) {
 	for index, id := range slices.Backward(h.commits) {
-		commit, err := h.store.repo.ReadCommit(id)
+		commit, err := h.store.repo.Objects.ReadCommit(id)
 		if err != nil {
 			return -1, err
 		}
-		versions, err := h.store.repo.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
+		versions, err := h.store.repo.Trees.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
 		if err != nil {
 			return -1, err
 		}
@@ -268,7 +268,7 @@ func (h *History) FindPushableCarry(ctx context.Context) (oid.ID, error) {
 	if len(h.commits) == 0 || len(h.filesByCommit[h.commits[0]]) == 0 {
 		return oid.Zero, nil
 	}
-	differences, err := h.store.repo.Diff(ctx, h.Parent, h.commits[0])
+	differences, err := h.store.repo.Trees.Diff(h.Parent, h.commits[0])
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -85,7 +85,7 @@ func ScanChanges(ctx context.Context, repo *gitrepo.Repository) (LocalFiles, err
 // ListUnpushedFiles is ScanChanges without the uncommitted changes.
 func ListUnpushedFiles(ctx context.Context, repo *gitrepo.Repository) (LocalFiles, error) {
 	files := LocalFiles{}
-	differences, err := repo.Diff(ctx, repo.BaseRevision, repo.Head)
+	differences, err := repo.Trees.Diff(repo.BaseRevision, repo.Head)
 	if err != nil {
 		return nil, err
 	}

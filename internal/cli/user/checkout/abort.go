@@ -14,6 +14,7 @@ import (
 
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
@@ -35,7 +36,7 @@ func GetAbortableOperation(repo *gitrepo.Repository) string {
 // uncommittedEdit is a change that the user made, as opposed to the unfinished operation.
 type uncommittedEdit struct {
 	// base is the version that the operation left on disk.
-	base, staged, working gitrepo.File
+	base, staged, working trees.File
 	// isUncertain reports that the operation may have made the change, so it belongs in the stash.
 	isUncertain bool
 }
@@ -126,7 +127,7 @@ func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operat
 	isUnstaged := map[string]bool{}
 	var untrackedPaths []string
 	for _, change := range changes {
-		versions, err := repo.LookUpVersions(change.Path, repo.Head, cmp.Or(target, repo.Head))
+		versions, err := repo.Trees.LookUpVersions(change.Path, repo.Head, cmp.Or(target, repo.Head))
 		if err != nil {
 			return nil, err
 		}
@@ -156,16 +157,16 @@ func checkUntrackedPaths(ctx context.Context, repo *gitrepo.Repository, untracke
 	if operation := repo.GetOperationInProgress(); operation == "cherry-pick" || operation == "revert" {
 		target = cmp.Or(cmp.Or(readStateIDs(repo, "sequencer/head")...), target)
 	}
-	paths, err := repo.ListDifferentPaths(ctx, repo.Head, target)
+	paths, err := repo.Trees.ListDifferentPaths(repo.Head, target)
 	if err != nil {
 		return err
 	}
-	written, err := repo.LookUpFiles(target, slices.AppendSeq(paths, maps.Keys(isUnstaged)))
+	written, err := repo.Trees.LookUpFiles(target, slices.AppendSeq(paths, maps.Keys(isUnstaged)))
 	if err != nil {
 		return err
 	}
 	isFile, isDirectory := map[string]bool{}, map[string]bool{}
-	for _, file := range slices.DeleteFunc(written, func(file gitrepo.File) bool { return !file.Mode.IsBlob() }) {
+	for _, file := range slices.DeleteFunc(written, func(file trees.File) bool { return !file.Mode.IsBlob() }) {
 		isFile[file.Path] = true
 		for directory := gitrepo.GetParent(file.Path); directory != ""; directory = gitrepo.GetParent(directory) {
 			isDirectory[directory] = true
@@ -255,7 +256,7 @@ func omitIncomingDeletes(
 	}
 	isMoved, isOmitted := pathspec.MatchFiles(slices.Concat(moves...)), map[string]bool{}
 	for path := range isDeletedConflict {
-		incoming, err := repo.LookUpInTree(incomingTree, path)
+		incoming, err := repo.Trees.LookUpInTree(incomingTree, path)
 		if err != nil {
 			return nil, err
 		}
@@ -265,9 +266,9 @@ func omitIncomingDeletes(
 }
 
 func listEditMoves(ctx context.Context, repo *gitrepo.Repository, edits []uncommittedEdit) (snapshot.Moves, error) {
-	differences := make([]gitrepo.Difference, len(edits))
+	differences := make([]trees.Difference, len(edits))
 	for index, edit := range edits {
-		differences[index] = gitrepo.Difference{Old: edit.base, New: edit.working}
+		differences[index] = trees.Difference{Old: edit.base, New: edit.working}
 	}
 	return snapshot.ListMoves(ctx, repo, differences)
 }
@@ -279,7 +280,7 @@ func completeEdit(repo *gitrepo.Repository, edit uncommittedEdit, isUnmerged, is
 			return edit, false
 		}
 		// The markers were never on disk: the merge driver keeps HEAD's version, and an option such as -X resolves text.
-		edit.base, _ = repo.LookUpFile(repo.Head, edit.base.Path) // isTextConflict has read it.
+		edit.base, _ = repo.Trees.LookUpFile(repo.Head, edit.base.Path) // isTextConflict has read it.
 		edit.isUncertain = isText
 	}
 	if isUnmerged {
@@ -292,14 +293,14 @@ func completeEdit(repo *gitrepo.Repository, edit uncommittedEdit, isUnmerged, is
 }
 
 // findEditBase returns the version of path that result has left on disk, or the incoming one if the user has staged that.
-func findEditBase(repo *gitrepo.Repository, result operationResult, staged gitrepo.File, path string) (gitrepo.File, error) {
-	incoming, err := repo.LookUpInTree(result.incoming, path)
+func findEditBase(repo *gitrepo.Repository, result operationResult, staged trees.File, path string) (trees.File, error) {
+	incoming, err := repo.Trees.LookUpInTree(result.incoming, path)
 	if err != nil || (incoming == staged && !staged.IsAbsent()) {
 		return incoming, err
 	}
-	written, err := repo.LookUpInTree(result.written, path)
+	written, err := repo.Trees.LookUpInTree(result.written, path)
 	if written.Path != path {
-		written = gitrepo.File{Path: path}
+		written = trees.File{Path: path}
 	}
 	return written, err
 }
@@ -320,7 +321,7 @@ func addCommittedEdits(ctx context.Context, repo *gitrepo.Repository, edits []un
 
 // findDisplacedPaths returns the paths of the edits whose base HEAD lacks, and of the other ends of their moves.
 func findDisplacedPaths(ctx context.Context, repo *gitrepo.Repository, edits []uncommittedEdit) (map[string]bool, error) {
-	committed, err := repo.LookUpFiles(repo.Head, listEditPaths(edits))
+	committed, err := repo.Trees.LookUpFiles(repo.Head, listEditPaths(edits))
 	if err != nil {
 		return nil, err
 	}
@@ -373,7 +374,7 @@ func abortAndRestoreEdits(
 	if err != nil {
 		return nil, err
 	}
-	var working, staged []gitrepo.File
+	var working, staged []trees.File
 	for index, edit := range edits {
 		if isDisplaced[edit.working.Path] {
 			displaced = append(displaced, edit)
@@ -384,7 +385,7 @@ func abortAndRestoreEdits(
 			displaced = append(displaced, uncommittedEdit{base: edit.base, staged: edit.base, working: earlier})
 		}
 		working = append(working, edit.working)
-		staged = append(staged, gitrepo.File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})
+		staged = append(staged, trees.File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})
 	}
 	if len(working) == 0 {
 		return displaced, nil
@@ -431,7 +432,7 @@ func saveWorkingFiles(repo *gitrepo.Repository, directory string, paths []string
 
 // restoreSavedFiles puts working on disk and staged in the index. It uses the files of saveWorkingFiles,
 // because a checkout under other attributes or settings can write an LFS pointer, or other line ends.
-func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, staged []gitrepo.File, savedPaths map[string]string, states snapshot.FileStates) error {
+func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, staged []trees.File, savedPaths map[string]string, states snapshot.FileStates) error {
 	write := treeWrite{states: states, files: working, sourcePaths: savedPaths}
 	for _, file := range staged {
 		write.entries = append(write.entries, snapshot.NewEntry(file))
@@ -456,18 +457,18 @@ func stashEdits(ctx context.Context, repo *gitrepo.Repository, head oid.ID, edit
 	if len(edits) == 0 {
 		return StashedEdits{}, nil
 	}
-	var bases, staged, working []gitrepo.File
+	var bases, staged, working []trees.File
 	for _, edit := range edits {
 		bases, staged, working = append(bases, edit.base), append(staged, edit.staged), append(working, edit.working)
 	}
-	headTree, err := repo.GetTreeID(head)
-	commitFiles := func(files []gitrepo.File, parents ...oid.ID) (commit oid.ID) {
+	headTree, err := repo.Trees.GetRoot(head)
+	commitFiles := func(files []trees.File, parents ...oid.ID) (commit oid.ID) {
 		var tree oid.ID
 		if err == nil {
-			tree, err = repo.ReplaceFiles(ctx, headTree, files)
+			tree, err = repo.Trees.ReplaceFiles(headTree, files)
 		}
 		if err == nil {
-			commit, err = repo.CreateTemporaryCommit(ctx, tree, message, parents...)
+			commit, err = repo.GetCommitWriter().CreateUnsigned(ctx, tree, message, parents...)
 		}
 		return commit
 	}

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/object"
@@ -103,17 +104,17 @@ func KeepNewDirectories(ctx context.Context, repo *gitrepo.Repository, base oid.
 			isOutside[directory] = true
 		}
 	}
-	root, err := repo.GetTreeID(base)
+	root, err := repo.Trees.GetRoot(base)
 	if err != nil {
 		return err
 	}
 	var newDirectories []string
 	for _, directory := range slices.Sorted(maps.Keys(isOutside)) {
-		entries, err := repo.FindEntries(root, directory)
+		entries, err := repo.Trees.FindEntries(root, directory)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(entries, func(entry gitrepo.File) bool { return entry.Mode == object.ModeTree }) {
+		if !slices.ContainsFunc(entries, func(entry trees.File) bool { return entry.Mode == object.ModeTree }) {
 			newDirectories = append(newDirectories, directory)
 		}
 	}
@@ -123,7 +124,7 @@ func KeepNewDirectories(ctx context.Context, repo *gitrepo.Repository, base oid.
 	// Inside the cone, an uncommitted save would pass for an edit of the version that it replaces.
 	changes, err := snapshot.ListChanges(ctx, repo)
 	if err != nil || slices.ContainsFunc(changes, func(change snapshot.Change) bool {
-		committed, _ := repo.LookUpFile(repo.Head, change.Path)
+		committed, _ := repo.Trees.LookUpFile(repo.Head, change.Path)
 		return !committed.IsAbsent() && !cone.HasFile(change.Path)
 	}) {
 		return err
@@ -143,15 +144,15 @@ func KeepRespelledDirectories(ctx context.Context, repo *gitrepo.Repository, sou
 	if errors.Is(err, pathspec.ErrSparsePatterns) {
 		return nil
 	}
-	oldRoot, oldError := repo.GetTreeID(source)
-	newRoot, newError := repo.GetTreeID(target)
+	oldRoot, oldError := repo.Trees.GetRoot(source)
+	newRoot, newError := repo.Trees.GetRoot(target)
 	if err := cmp.Or(err, oldError, newError); err != nil {
 		return err
 	}
 	var respelled []string
 	for _, directory := range cone {
-		oldEntries, oldError := repo.FindEntries(oldRoot, strings.TrimSuffix(directory, "/"))
-		newEntries, newError := repo.FindEntries(newRoot, strings.TrimSuffix(directory, "/"))
+		oldEntries, oldError := repo.Trees.FindEntries(oldRoot, strings.TrimSuffix(directory, "/"))
+		newEntries, newError := repo.Trees.FindEntries(newRoot, strings.TrimSuffix(directory, "/"))
 		if err := cmp.Or(oldError, newError); err != nil {
 			return err
 		}

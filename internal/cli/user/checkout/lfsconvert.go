@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -17,7 +18,7 @@ import (
 
 // MatchLFSAttributes returns files with the same content, each as an LFS pointer exactly if "git add" would apply the LFS filter to its path.
 // A version that HEAD already has at that path is unchanged.
-func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]gitrepo.File, error) {
+func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []trees.File) ([]trees.File, error) {
 	paths := snapshot.ListFilePaths(files)
 	attributesFiles, err := readEffectiveAttributes(ctx, repo, paths)
 	if err != nil {
@@ -27,7 +28,7 @@ func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []g
 	if err != nil {
 		return nil, err
 	}
-	committed, err := repo.LookUpFiles(repo.Head, paths)
+	committed, err := repo.Trees.LookUpFiles(repo.Head, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +59,7 @@ func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []g
 }
 
 // readEffectiveAttributes returns the attributes files of paths: those on disk, and the index's version of the others.
-func readEffectiveAttributes(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]gitrepo.File, error) {
+func readEffectiveAttributes(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]trees.File, error) {
 	var pathsOnDisk, otherPaths []string
 	for _, path := range lfsfiles.ListAttributesPaths(paths) {
 		if repo.IsOnDisk(path) {

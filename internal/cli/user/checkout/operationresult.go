@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/object"
@@ -37,14 +38,14 @@ func recordMergeDraft(repo *gitrepo.Repository, tree, theirs oid.ID) error {
 // readStateIDs returns the object ids in a file of the Git directory, or none if it is absent or malformed.
 func readStateIDs(repo *gitrepo.Repository, name string) []oid.ID {
 	content, _ := os.ReadFile(filepath.Join(repo.GitDirectory, name))
-	ids, _ := gitrepo.ParseIDs(string(content))
+	ids, _ := oid.ParseAll(string(content))
 	return ids
 }
 
 // computeOperationResult repeats the step at which the operation has stopped. Git's AUTO_MERGE
 // cannot serve, because "git stash pop" replaces it with a tree that has the user's edits.
 func computeOperationResult(ctx context.Context, repo *gitrepo.Repository) (result operationResult, err error) {
-	headTree, err := repo.GetTreeID(repo.Head)
+	headTree, err := repo.Trees.GetRoot(repo.Head)
 	incoming, reverted := repo.GetIncomingCommit(), repo.ReadPseudoRef("REVERT_HEAD")
 	if err != nil || cmp.Or(incoming, reverted).IsZero() {
 		operation := GetAbortableOperation(repo)
@@ -53,14 +54,14 @@ func computeOperationResult(ctx context.Context, repo *gitrepo.Repository) (resu
 		}
 		return operationResult{written: headTree, incoming: headTree, isPartial: operation == "am" || operation == squashOperation}, err
 	}
-	commit, err := repo.ReadCommit(cmp.Or(incoming, reverted))
+	commit, err := repo.Objects.ReadCommit(cmp.Or(incoming, reverted))
 	if err != nil {
 		return result, err
 	}
 	result.incoming = commit.Tree
 	ours, theirs := repo.Head, incoming
 	if incoming.IsZero() || incoming != repo.GetMergeHead() {
-		baseTree, err := repo.GetTreeID(cmp.Or(commit.Parents...))
+		baseTree, err := repo.Trees.GetRoot(cmp.Or(commit.Parents...))
 		if err != nil {
 			return result, err
 		}
@@ -88,19 +89,19 @@ func isStockSquash(repo *gitrepo.Repository) bool {
 
 // createMergeSides returns two commits whose merge base has baseTree.
 func createMergeSides(ctx context.Context, repo *gitrepo.Repository, baseTree, oursTree, theirsTree oid.ID) (ours, theirs oid.ID, err error) {
-	base, err := repo.CreateTemporaryCommit(ctx, baseTree, "Base")
+	base, err := repo.GetCommitWriter().CreateUnsigned(ctx, baseTree, "Base")
 	if err == nil {
-		ours, err = repo.CreateTemporaryCommit(ctx, oursTree, "Ours", base)
+		ours, err = repo.GetCommitWriter().CreateUnsigned(ctx, oursTree, "Ours", base)
 	}
 	if err == nil {
-		theirs, err = repo.CreateTemporaryCommit(ctx, theirsTree, "Theirs", base)
+		theirs, err = repo.GetCommitWriter().CreateUnsigned(ctx, theirsTree, "Theirs", base)
 	}
 	return ours, theirs, err
 }
 
 // isTextConflict reports whether written, a file that the operation wrote, has conflict markers and is not HEAD's version.
-func isTextConflict(repo *gitrepo.Repository, written gitrepo.File) bool {
-	if committed, err := repo.LookUpFile(repo.Head, written.Path); err != nil || committed == written || !written.Mode.IsRegular() {
+func isTextConflict(repo *gitrepo.Repository, written trees.File) bool {
+	if committed, err := repo.Trees.LookUpFile(repo.Head, written.Path); err != nil || committed == written || !written.Mode.IsRegular() {
 		return false
 	}
 	content, _ := repo.Objects.ReadBlob(written.ID) // Without content, the file counts as an edit.
@@ -145,7 +146,7 @@ func listEditsInNewCommits(ctx context.Context, repo *gitrepo.Repository) ([]unc
 			isCopied[columns[3]] = true
 		}
 	}
-	differences, err := repo.Diff(ctx, start, repo.Head)
+	differences, err := repo.Trees.Diff(start, repo.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +189,7 @@ func listEditsInNewCommits(ctx context.Context, repo *gitrepo.Repository) ([]unc
 }
 
 // findManualChange returns the version before the first of newChanges that is no automatic merge of one of originals, in their order.
-func findManualChange(ctx context.Context, repo *gitrepo.Repository, newChanges, originals []gitrepo.FileChange) (base gitrepo.File, isFound bool, _ error) {
+func findManualChange(ctx context.Context, repo *gitrepo.Repository, newChanges, originals []gitrepo.FileChange) (base trees.File, isFound bool, _ error) {
 	for _, change := range newChanges {
 		for isAutomatic := false; !isAutomatic; originals = originals[1:] {
 			if len(originals) == 0 {
@@ -196,21 +197,21 @@ func findManualChange(ctx context.Context, repo *gitrepo.Repository, newChanges,
 			}
 			merged, isMerged, err := repo.MergeFile(ctx, originals[0].Old.ID, change.Old, originals[0].New)
 			if err != nil {
-				return gitrepo.File{}, false, err
+				return trees.File{}, false, err
 			}
 			isAutomatic = isMerged && merged.ID == change.New.ID
 		}
 	}
-	return gitrepo.File{}, false, nil
+	return trees.File{}, false, nil
 }
 
 // findLastCopiedVersion returns the newest version of original's path in start..HEAD that isCopied has, or original.
-func findLastCopiedVersion(ctx context.Context, repo *gitrepo.Repository, start oid.ID, original gitrepo.File, isCopied map[string]bool) (gitrepo.File, error) {
+func findLastCopiedVersion(ctx context.Context, repo *gitrepo.Repository, start oid.ID, original trees.File, isCopied map[string]bool) (trees.File, error) {
 	commits, err := repo.ListCommits(ctx, start.String()+".."+repo.Head.String(), "--", ":(literal)"+original.Path)
 	if err != nil {
 		return original, err
 	}
-	versions, err := repo.LookUpVersions(original.Path, commits...)
+	versions, err := repo.Trees.LookUpVersions(original.Path, commits...)
 	for _, version := range slices.Backward(versions) {
 		if isCopied[version.ID.String()] {
 			return version, err

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
@@ -13,7 +14,7 @@ import (
 // ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
 // It returns an *UnfilteredError if that leaves one of them a placeholder.
 func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []lfsfiles.PointerFile) ([]string, error) {
-	var replaced []gitrepo.File
+	var replaced []trees.File
 	states := snapshot.FileStates{}
 	for _, file := range files {
 		snapshot.AddFileStates(repo, states, file.Path)
@@ -54,8 +55,8 @@ func (e *UnfilteredError) Error() string {
 }
 
 // verifyReplaced returns an *UnfilteredError if one of files is still a placeholder.
-func verifyReplaced(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) error {
-	paths := snapshot.ListFilePaths(slices.DeleteFunc(files, func(file gitrepo.File) bool { return !snapshot.IsPlaceholder(repo, file) }))
+func verifyReplaced(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
+	paths := snapshot.ListFilePaths(slices.DeleteFunc(files, func(file trees.File) bool { return !snapshot.IsPlaceholder(repo, file) }))
 	isInLFS, err := snapshot.FindLFSPaths(ctx, repo, paths)
 	if err != nil || len(paths) == 0 {
 		return err

@@ -64,8 +64,8 @@ func MakeWritable(repo *gitrepo.Repository, paths []string) error {
 
 // WriteFiles gives the index and the working tree the entries of files in place of replaced, and makes them writable.
 // It fails instead of writing a placeholder.
-func WriteFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File, replaced snapshot.Inventory) error {
-	tree, err := repo.ReplaceInCommit(ctx, repo.Head, files)
+func WriteFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File, replaced snapshot.Inventory) error {
+	tree, err := repo.Trees.ReplaceInCommit(repo.Head, files)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -27,7 +28,7 @@ var oursMarkerPattern = regexp.MustCompile(`(?m)^(<{7,}) [0-9a-f]{40}\b`)
 // StartMerge writes draft, a merge or squash of theirs whose first parent is HEAD, to the working tree
 // as an unfinished merge, and leaves textConflicts to the user. CheckStartMerge must have accepted it.
 func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid.ID, textConflicts []string) error {
-	commit, err := repo.ReadCommit(draft)
+	commit, err := repo.Objects.ReadCommit(draft)
 	if err != nil {
 		return err
 	}
@@ -57,11 +58,11 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 }
 
 // labelConflicts names this branch's side HEAD in the markers of paths. It returns the new tree, and its files at paths.
-func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, paths []string) (oid.ID, []gitrepo.File, error) {
-	var files []gitrepo.File
+func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, paths []string) (oid.ID, []trees.File, error) {
+	var files []trees.File
 	var contents [][]byte
 	for _, path := range paths {
-		file, err := repo.LookUpInTree(tree, path)
+		file, err := repo.Trees.LookUpInTree(tree, path)
 		if err != nil {
 			return oid.Zero, nil, err
 		}
@@ -74,14 +75,14 @@ func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, 
 		}
 		files, contents = append(files, file), append(contents, oursMarkerPattern.ReplaceAll(content, []byte("$1 HEAD")))
 	}
-	ids, err := repo.WriteObjects(ctx, object.TypeBlob, contents...)
+	ids, err := repo.Objects.Write(object.TypeBlob, contents...)
 	if err != nil {
 		return oid.Zero, nil, err
 	}
 	for index, id := range ids {
 		files[index].ID = id
 	}
-	tree, err = repo.ReplaceFiles(ctx, tree, files)
+	tree, err = repo.Trees.ReplaceFiles(tree, files)
 	return tree, files, err
 }
 

@@ -67,7 +67,6 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err != nil {
 		return SetupResult{}, err
 	}
-	defer repo.Close()
 	if err := RefuseUnsupportedPushURL(origin, repo.Remote); err != nil {
 		return SetupResult{}, err
 	}
@@ -111,7 +110,6 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err != nil {
 		return SetupResult{}, err
 	}
-	defer clone.Close()
 	if err := overrideForeignLFSURLs(ctx, clone.Repo, clone.Server, clone.Reporter); err != nil {
 		return SetupResult{}, err
 	}

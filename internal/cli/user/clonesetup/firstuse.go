@@ -33,7 +33,6 @@ func OpenWithSetup(ctx context.Context, directory string, reporter notice.Report
 	if err != nil || !needsFirstSetup(clone.Repo) {
 		return clone, err
 	}
-	clone.Close()
 	switch err := runFirstSetup(ctx, clone.Repo, clone.Server, clone.Reporter, directory); {
 	case err == nil:
 	case api.GetCode(err) == api.CodeUnauthenticated || ctx.Err() != nil:
@@ -61,7 +60,6 @@ func runFirstSetup(ctx context.Context, repo *gitrepo.Repository, server *connec
 	if err != nil {
 		return err
 	}
-	defer current.Close()
 	if !needsFirstSetup(current) {
 		return nil
 	}

@@ -37,7 +37,6 @@ func RunIndexHook(ctx context.Context, reporter notice.Reporter) error {
 	if err != nil {
 		return err
 	}
-	defer repo.Close()
 	return errors.Join(snapshot.RecordIndex(ctx, repo), overrideLaterLFSURLs(ctx, repo, reporter))
 }
 

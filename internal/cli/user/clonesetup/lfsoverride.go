@@ -126,7 +126,6 @@ func OverrideFetchedLFSURLs(ctx context.Context, fetchedTips map[string]oid.ID, 
 	if err != nil {
 		return // A bare repository has no checkout.
 	}
-	defer repo.Close()
 	// The fetch has succeeded, and the index hook repeats the check.
 	_ = overrideLaterLFSURLs(ctx, repo, reporter, slices.Collect(maps.Values(fetchedTips))...)
 }

@@ -6,6 +6,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -13,11 +14,11 @@ import (
 
 // ListMissingSidecars returns the sidecars of directory that revision has and parent lacks, except those whose
 // path has an uncommitted new file.
-func ListMissingSidecars(repo *gitrepo.Repository, parent, revision oid.ID, directory string) ([]gitrepo.File, error) {
-	sidecars, err := repo.ListSidecars(revision, directory)
-	var missing []gitrepo.File
+func ListMissingSidecars(repo *gitrepo.Repository, parent, revision oid.ID, directory string) ([]trees.File, error) {
+	sidecars, err := repo.Trees.ListSidecars(revision, directory)
+	var missing []trees.File
 	for _, sidecar := range sidecars {
-		versions, err := repo.LookUpVersions(sidecar.Path, parent, repo.Head)
+		versions, err := repo.Trees.LookUpVersions(sidecar.Path, parent, repo.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +67,7 @@ func SelectDirectorySidecars(repo *gitrepo.Repository, changes []snapshot.Change
 			selected.Add(change.Path)
 		}
 		if _, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path)); isSidecar && !isSelected(change.Path) {
-			committed, err := repo.LookUpFile(repo.Head, change.Path)
+			committed, err := repo.Trees.LookUpFile(repo.Head, change.Path)
 			if err != nil {
 				return nil, err
 			}

@@ -130,7 +130,7 @@ func AddMoveHalves(ctx context.Context, repo *gitrepo.Repository, selected chang
 	changed, isCreatedOrDeleted := changeset.LocalFiles{}, map[string]bool{}
 	for _, change := range changes {
 		changed.Add(change.Path)
-		committed, err := repo.LookUpFile(repo.Head, change.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, change.Path)
 		if err != nil {
 			return err
 		}
@@ -222,7 +222,7 @@ func AssessWith(
 		file.LocalFile = cmp.Or(files[filekey.FromPath(status.Path)], changeset.LocalFile{Path: status.Path, Change: changeset.ChangeNone})
 		file.status = status
 		if file.Change != changeset.ChangeNone {
-			entries, err := repo.LookUpVersions(file.Path, repo.BaseRevision, repo.Head)
+			entries, err := repo.Trees.LookUpVersions(file.Path, repo.BaseRevision, repo.Head)
 			if err != nil {
 				return nil, err
 			}

@@ -93,7 +93,7 @@ func CheckFilesOffline(ctx context.Context, repo *gitrepo.Repository, view Local
 	}
 	statuses := make([]api.FileStatus, len(paths))
 	for index, path := range paths {
-		baseFile, err := repo.LookUpFile(repo.BaseRevision, path)
+		baseFile, err := repo.Trees.LookUpFile(repo.BaseRevision, path)
 		if err != nil {
 			return nil, err
 		}
@@ -135,7 +135,7 @@ func GuessScope(ctx context.Context, repo *gitrepo.Repository, ledger localstate
 		tip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(branch))
 		hasBase := false
 		if err == nil && !tip.IsZero() {
-			hasBase, err = repo.IsAncestor(ctx, repo.SharedBase, tip)
+			hasBase, err = repo.Ancestry.IsAncestor(repo.SharedBase, tip)
 		}
 		if err != nil {
 			return "", err

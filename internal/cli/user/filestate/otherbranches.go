@@ -50,14 +50,13 @@ func IsDivergentEdit(ctx context.Context, repo *gitrepo.Repository, edit BranchE
 		return false, nil
 	}
 	// An abandoned edit, which a pushed one has superseded, would keep every later lock.
-	pushed, err := repo.LookUpFile(repo.BaseRevision, edit.path)
+	pushed, err := repo.Trees.LookUpFile(repo.BaseRevision, edit.path)
 	if err != nil || (edit.isOlderThanLock && !edit.isBasedOn(pushed.ID)) {
 		return false, err
 	}
 	// The lock does not cover the branch of another working copy.
 	worktree, err := repo.OpenWorktree(ctx, edit.branch)
 	if worktree != nil {
-		worktree.Close()
 	}
 	if worktree != nil || err != nil {
 		return false, err
@@ -117,11 +116,11 @@ func (c *Checker) listEditsOfBranch(
 	if err != nil {
 		return nil, err
 	}
-	mergeBase, err := c.repo.FindMergeBase(ctx, head, tip)
+	mergeBase, err := c.repo.Ancestry.FindMergeBase(head, tip)
 	if err != nil || mergeBase.IsZero() || forkPoint.IsZero() {
 		return nil, err
 	}
-	tipCommit, err := c.repo.ReadCommit(tip)
+	tipCommit, err := c.repo.Objects.ReadCommit(tip)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +129,7 @@ func (c *Checker) listEditsOfBranch(
 		if !hasCommit(lock) {
 			continue
 		}
-		versions, err := c.repo.LookUpVersions(lock.Path, head, tip, forkPoint, mergeBase)
+		versions, err := c.repo.Trees.LookUpVersions(lock.Path, head, tip, forkPoint, mergeBase)
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -34,7 +35,7 @@ type AssessedFile struct {
 	status api.FileStatus
 	standing
 	// base and committed are the file's entries in the base revision and in HEAD.
-	base, committed gitrepo.File
+	base, committed trees.File
 }
 
 // assumeEdit sets the standing of a change that is an edit on top of the base revision.
@@ -51,7 +52,7 @@ func (f *AssessedFile) assumeEdit() {
 // lack the head, and if one of them is deleted, all new ones, which may be its destinations.
 func readUncommitted(
 	ctx context.Context, repo *gitrepo.Repository, files []*AssessedFile, changes changeset.LocalFiles,
-) ([]gitrepo.File, error) {
+) ([]trees.File, error) {
 	selected := changeset.LocalFiles{}
 	for _, file := range files {
 		if file.Change == changeset.ChangeUncommitted && file.status.IsBaseBehind && !file.IsUnmerged {
@@ -59,12 +60,12 @@ func readUncommitted(
 		}
 	}
 	working, err := snapshot.ReadWorkingFiles(ctx, repo, selected.ListPaths(), false)
-	if err != nil || !slices.ContainsFunc(working, gitrepo.File.IsAbsent) {
+	if err != nil || !slices.ContainsFunc(working, trees.File.IsAbsent) {
 		return working, err
 	}
 	var createdPaths []string
 	for key, change := range changes {
-		committed, err := repo.LookUpFile(repo.Head, change.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, change.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +74,7 @@ func readUncommitted(
 		}
 	}
 	created, err := snapshot.ReadWorkingFiles(ctx, repo, createdPaths, false)
-	return append(working, slices.DeleteFunc(created, gitrepo.File.IsAbsent)...), err
+	return append(working, slices.DeleteFunc(created, trees.File.IsAbsent)...), err
 }
 
 // findInterruptedUpdates returns the paths of the files that are only missing on disk, and were not moved. That is

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -40,20 +41,20 @@ func FindStashedEdits(ctx context.Context, repo *gitrepo.Repository, locks []api
 func addStashedEdits(
 	ctx context.Context, repo *gitrepo.Repository, stash snapshot.Stash, locksByKey map[filekey.Key]api.Lock, edits LockedEdits,
 ) error {
-	changes := slices.DeleteFunc(stash.Changes, func(change gitrepo.Difference) bool {
+	changes := slices.DeleteFunc(stash.Changes, func(change trees.Difference) bool {
 		_, isLocked := locksByKey[filekey.FromPath(change.New.Path)]
 		return !isLocked || change.Old.ID == change.New.ID
 	})
 	if len(changes) == 0 || repo.Head.IsZero() {
 		return nil
 	}
-	isFromThisBranch, err := repo.IsAncestor(ctx, stash.Parent, repo.Head)
+	isFromThisBranch, err := repo.Ancestry.IsAncestor(stash.Parent, repo.Head)
 	if err != nil {
 		return err
 	}
 	for _, change := range changes {
 		lock := locksByKey[filekey.FromPath(change.New.Path)]
-		committed, err := repo.LookUpFile(repo.Head, lock.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, lock.Path)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/positions"
@@ -58,11 +59,11 @@ func ListRepublishedFiles(ctx context.Context, repo *gitrepo.Repository, reports
 	commits = slices.Insert(commits, 0, repo.BaseRevision)
 	var republished []TakenFile
 	for index, report := range reports {
-		versions, err := repo.LookUpVersions(report.Path, commits...)
+		versions, err := repo.Trees.LookUpVersions(report.Path, commits...)
 		if err != nil {
 			return nil, err
 		}
-		contents := sliceutil.MapSlice(append(versions, working[index]), func(file gitrepo.File) string { return connection.FormatID(positions.GetBlob(file)) })
+		contents := sliceutil.MapSlice(append(versions, working[index]), func(file trees.File) string { return connection.FormatID(positions.GetBlob(file)) })
 		// The content at index 0 is that of the base revision, which is published already.
 		isRepublished := func(link api.Link) bool { return slices.Index(contents, link.Content) > 0 }
 		if linkIndex := slices.IndexFunc(report.retractedLinks, isRepublished); linkIndex >= 0 {

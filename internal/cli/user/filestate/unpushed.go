@@ -136,7 +136,6 @@ func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch str
 		edits.SubmitCommand = advice.Run("git switch", branch).Then(advice.Run("git causal submit"))
 		return edits, err
 	}
-	defer worktree.Close()
 	edits.SubmitCommand, edits.Changes = advice.Run("git -C", worktree.Root).With("causal submit"), changeset.LocalFiles{}
 	return edits, addLockedChanges(ctx, worktree, locks, edits.Changes)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -32,12 +33,12 @@ func (repo *Repository) SelectMerges(commits []oid.ID) (merges []oid.ID, err err
 }
 
 // DiffWithParents returns the differences of commit from each of its parents, or from the empty tree if it has none.
-func (repo *Repository) DiffWithParents(commit oid.ID) (differencesByParent [][]Difference, err error) {
+func (repo *Repository) DiffWithParents(commit oid.ID) (differencesByParent [][]trees.Difference, err error) {
 	parents, err := repo.Ancestry.ListParents(commit)
 	if len(parents) == 0 {
 		parents = []oid.ID{oid.Zero}
 	}
-	differencesByParent = make([][]Difference, len(parents))
+	differencesByParent = make([][]trees.Difference, len(parents))
 	for index := 0; err == nil && index < len(parents); index++ {
 		differencesByParent[index], err = repo.Trees.Diff(parents[index], commit)
 	}
@@ -45,7 +46,7 @@ func (repo *Repository) DiffWithParents(commit oid.ID) (differencesByParent [][]
 }
 
 // DiffWithFirstParent returns the differences of commit from its first parent, or from the empty tree if it has none.
-func (repo *Repository) DiffWithFirstParent(commit oid.ID) ([]Difference, error) {
+func (repo *Repository) DiffWithFirstParent(commit oid.ID) ([]trees.Difference, error) {
 	parents, err := repo.Ancestry.ListParents(commit)
 	if err != nil {
 		return nil, err

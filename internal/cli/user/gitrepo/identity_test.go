@@ -15,7 +15,6 @@ func getIdentityAt(t *testing.T, directory string) Identity {
 	t.Helper()
 	repo, err := Open(t.Context(), directory)
 	require.NoError(t, err)
-	defer repo.Close()
 	identity, err := repo.GetIdentity()
 	require.NoError(t, err)
 	return identity

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -15,7 +16,7 @@ import (
 
 // MergeFile merges the change from the blob ancestor to theirs into ours, by line.
 // If that conflicts, it returns ours and false.
-func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs File) (_ File, isMerged bool, _ error) {
+func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs trees.File) (_ File, isMerged bool, _ error) {
 	switch {
 	case theirs.ID == ancestor || theirs.ID == ours.ID:
 		return ours, true, nil
@@ -53,20 +54,20 @@ func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, th
 		return ours, false, err
 	}
 	id, err := repo.Objects.WriteOne(object.TypeBlob, merged)
-	return File{Path: ours.Path, Mode: ours.Mode, ID: id}, err == nil, err
+	return trees.File{Path: ours.Path, Mode: ours.Mode, ID: id}, err == nil, err
 }
 
 // MergeMode returns file, the version of one side, with the executable bit of the other if only that has changed it since base.
 // A chain orders only contents, so the revision of a link can have an outdated bit.
-func (repo *Repository) MergeMode(file File, base, ours, theirs oid.ID) (File, error) {
+func (repo *Repository) MergeMode(file trees.File, base, ours, theirs oid.ID) (trees.File, error) {
 	if !file.Mode.IsRegular() {
 		return file, nil
 	}
-	versions, err := repo.LookUpVersions(file.Path, base, ours, theirs)
-	if err != nil || slices.ContainsFunc(versions, func(version File) bool { return !version.Mode.IsRegular() }) {
+	versions, err := repo.Trees.LookUpVersions(file.Path, base, ours, theirs)
+	if err != nil || slices.ContainsFunc(versions, func(version trees.File) bool { return !version.Mode.IsRegular() }) {
 		return file, err
 	}
-	if index := slices.IndexFunc(versions, func(version File) bool { return version.Mode != versions[0].Mode }); index >= 0 {
+	if index := slices.IndexFunc(versions, func(version trees.File) bool { return version.Mode != versions[0].Mode }); index >= 0 {
 		file.Mode = versions[index].Mode
 	}
 	return file, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -33,7 +34,7 @@ func FormatIDLines(ids []oid.ID) string {
 }
 
 // ListCommittedFiles returns the versions that the commits of revisions add, with the oldest commit's first.
-func ListCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...string) ([]File, error) {
+func ListCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...string) ([]trees.File, error) {
 	arguments := append([]string{"log", "--format=", "--topo-order", "--reverse", "--no-show-signature",
 		"--diff-merges=first-parent"}, RawDiffOptions...)
 	return ListNewFiles(ctx, git.WithSetting("log.showRoot", "true"), append(append(arguments, revisions...), "--"))
@@ -42,13 +43,13 @@ func ListCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...str
 var RawDiffOptions = []string{"--raw", "-z", "--no-abbrev", "--no-renames"}
 
 // ListNewFiles runs a command that prints a raw diff, and returns its new side.
-func ListNewFiles(ctx context.Context, git gitcli.Runner, arguments []string) ([]File, error) {
+func ListNewFiles(ctx context.Context, git gitcli.Runner, arguments []string) ([]trees.File, error) {
 	output, err := git.Read(ctx, arguments...)
 	if err != nil {
 		return nil, err
 	}
 	differences, err := ParseRawDiff(output)
-	files := make([]File, len(differences))
+	files := make([]trees.File, len(differences))
 	for index, difference := range differences {
 		files[index] = difference.New
 	}
@@ -56,7 +57,7 @@ func ListNewFiles(ctx context.Context, git gitcli.Runner, arguments []string) ([
 }
 
 // FindSmallBlobs returns the blobs of regular files that are in the clone and have at most maxSize bytes.
-func (repo *Repository) FindSmallBlobs(ctx context.Context, files []File, maxSize int) (map[oid.ID]bool, error) {
+func (repo *Repository) FindSmallBlobs(ctx context.Context, files []trees.File, maxSize int) (map[oid.ID]bool, error) {
 	var blobs []oid.ID
 	for _, file := range files {
 		if file.Mode.IsRegular() {

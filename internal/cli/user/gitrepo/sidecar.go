@@ -11,6 +11,6 @@ func (repo *Repository) HasSidecarOwner(commit oid.ID, filePath string) (bool, e
 	if !isSidecar {
 		return false, nil
 	}
-	owner, err := repo.FindEntry(commit, string(ownerKey))
+	owner, err := repo.Trees.LookUpEntry(commit, string(ownerKey))
 	return !owner.IsAbsent(), err
 }

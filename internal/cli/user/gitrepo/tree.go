@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -20,8 +21,8 @@ func JoinPath(directory, name string) string {
 }
 
 // ParseRawDiff decodes Git's raw diff format with NUL separators.
-func ParseRawDiff(output string) ([]Difference, error) {
-	var differences []Difference
+func ParseRawDiff(output string) ([]trees.Difference, error) {
+	var differences []trees.Difference
 	for record := range slices.Chunk(gitcli.SplitFields(output), 2) {
 		// The header is ":oldMode newMode oldID newID status".
 		header := strings.Fields(strings.TrimPrefix(record[0], ":"))
@@ -33,15 +34,15 @@ func ParseRawDiff(output string) ([]Difference, error) {
 		if err := cmp.Or(oldError, newError); err != nil {
 			return nil, err
 		}
-		differences = append(differences, Difference{Old: oldFile, New: newFile})
+		differences = append(differences, trees.Difference{Old: oldFile, New: newFile})
 	}
 	return differences, nil
 }
 
-func ParseFile(path, modeText, idText string) (File, error) {
+func ParseFile(path, modeText, idText string) (trees.File, error) {
 	mode, modeError := strconv.ParseUint(modeText, 8, 32)
 	id, idError := oid.Parse(idText)
-	return File{Path: path, Mode: object.Mode(mode), ID: id}, cmp.Or(modeError, idError)
+	return trees.File{Path: path, Mode: object.Mode(mode), ID: id}, cmp.Or(modeError, idError)
 }
 
 func GetParent(filePath string) string {

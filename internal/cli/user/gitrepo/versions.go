@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/oid"
 )
 
 // FileChange is one commit's change of one file.
 type FileChange struct {
-	Difference
+	trees.Difference
 	commit oid.ID
 }
 

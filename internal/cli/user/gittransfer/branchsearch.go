@@ -48,10 +48,7 @@ func FindServerBranch(ctx context.Context, repo *gitrepo.Repository, commit oid.
 		return branch, nil
 	}
 	allTips := slices.Collect(maps.Keys(branchesByTip))
-	missing, err := repo.ListMissingCommits(ctx, allTips...)
-	if err != nil {
-		return "", err
-	}
+	missing := repo.Objects.ListMissing(allTips)
 	if err := Fetch(ctx, repo, nil, missing); err != nil {
 		return "", err
 	}

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/refdb"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -50,7 +51,7 @@ func PrefetchBlobs(ctx context.Context, repo *gitrepo.Repository, cone pathspec.
 	// libgit2 opens only whole checkouts. It cannot fetch a blob, and its users show the last commit's diff.
 	if slices.Equal(cone, pathspec.Cone{""}) {
 		for tip := range isLocal {
-			commit, err := repo.ReadCommit(tip)
+			commit, err := repo.Objects.ReadCommit(tip)
 			if err != nil {
 				return nil, err
 			}
@@ -83,7 +84,7 @@ func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
 	return isPrefetched
 }
 
-func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) error {
+func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
 	blobs := make([]oid.ID, len(files))
 	for index, file := range files {
 		blobs[index] = file.ID
@@ -101,7 +102,7 @@ func FetchBlobs(ctx context.Context, repo *gitrepo.Repository, blobs []oid.ID) e
 }
 
 // PrefetchDifferences fetches the blobs that a checkout of differences writes. Git would start five processes for it.
-func PrefetchDifferences(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference) {
+func PrefetchDifferences(ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference) {
 	if !canFetchDirectly(repo) {
 		return
 	}
@@ -112,9 +113,9 @@ func PrefetchDifferences(ctx context.Context, repo *gitrepo.Repository, differen
 }
 
 // selectCheckedOut returns the new versions in differences that are in the cone.
-func selectCheckedOut(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference) ([]gitrepo.File, error) {
+func selectCheckedOut(ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference) ([]trees.File, error) {
 	cone, err := pathspec.ReadCone(ctx, repo)
-	var files []gitrepo.File
+	var files []trees.File
 	for _, difference := range differences {
 		if difference.New.Mode.IsBlob() && cone.HasFile(difference.New.Path) {
 			files = append(files, difference.New)
@@ -125,21 +126,21 @@ func selectCheckedOut(ctx context.Context, repo *gitrepo.Repository, differences
 
 // ListCheckoutFiles returns the files in cone that a checkout of any of targets writes over one of source.
 // It reads each version of a directory once, however many targets have it.
-func ListCheckoutFiles(repo *gitrepo.Repository, cone pathspec.Cone, source oid.ID, targets ...oid.ID) ([]gitrepo.File, error) {
-	sourceTree, err := repo.GetTreeID(source)
+func ListCheckoutFiles(repo *gitrepo.Repository, cone pathspec.Cone, source oid.ID, targets ...oid.ID) ([]trees.File, error) {
+	sourceTree, err := repo.Trees.GetRoot(source)
 	if err != nil {
 		return nil, err
 	}
 	walk := pathspec.CheckoutWalk{
-		Repo: repo, Cone: cone, IsSeen: map[gitrepo.File]bool{}, SourceTrees: map[string]oid.ID{"": sourceTree},
+		Repo: repo, Cone: cone, IsSeen: map[trees.File]bool{}, SourceTrees: map[string]oid.ID{"": sourceTree},
 	}
-	walk.IsSeen[gitrepo.File{Mode: object.ModeTree, ID: sourceTree}] = true
+	walk.IsSeen[trees.File{Mode: object.ModeTree, ID: sourceTree}] = true
 	for _, target := range targets {
-		tree, err := repo.GetTreeID(target)
+		tree, err := repo.Trees.GetRoot(target)
 		if err != nil {
 			return nil, err
 		}
-		if err := walk.VisitEntry(gitrepo.File{Mode: object.ModeTree, ID: tree}); err != nil {
+		if err := walk.VisitEntry(trees.File{Mode: object.ModeTree, ID: tree}); err != nil {
 			return nil, err
 		}
 	}

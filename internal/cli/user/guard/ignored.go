@@ -40,7 +40,7 @@ func (g *Guard) ListIgnoredObstacles(ctx context.Context, branch api.Branch, sel
 	if err != nil {
 		return nil, err
 	}
-	files, err := g.repo.LookUpFiles(tip, paths)
+	files, err := g.repo.Trees.LookUpFiles(tip, paths)
 	var obstacles []string
 	for index, file := range files {
 		if head := statuses[index].Head; !file.IsAbsent() || (head != nil && head.Content != "") {

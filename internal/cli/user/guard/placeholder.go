@@ -36,7 +36,7 @@ func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock)
 	for index, lock := range locks {
 		paths[index] = lock.Path
 	}
-	files, err := g.repo.LookUpFiles(g.repo.Head, paths)
+	files, err := g.repo.Trees.LookUpFiles(g.repo.Head, paths)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,6 @@ func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, ref
 	if err != nil {
 		return err
 	}
-	defer repo.Close()
 	commit, err := repo.ResolveCommit(ctx, source)
 	if err != nil || repo.Remote != remoteName {
 		return err
@@ -113,7 +112,7 @@ func MarkPlaceholders(ctx context.Context, repo *gitrepo.Repository, reports []f
 			editedPaths = append(editedPaths, report.Path)
 		}
 	}
-	files, err := repo.LookUpFiles(repo.Head, paths)
+	files, err := repo.Trees.LookUpFiles(repo.Head, paths)
 	if err != nil {
 		return err
 	}

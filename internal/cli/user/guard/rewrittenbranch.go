@@ -72,11 +72,11 @@ func (g *Guard) RefuseRewrittenBranch(
 // buildFollowUpCommand stores the tree of HEAD as a child of parent, and returns the command that moves the branch
 // there. "git commit" would add the user's staged changes, and cmd.exe cannot substitute the output of "git commit-tree".
 func buildFollowUpCommand(ctx context.Context, repo *gitrepo.Repository, parent oid.ID) (advice.Script, error) {
-	head, err := repo.ReadCommit(repo.Head)
+	head, err := repo.Objects.ReadCommit(repo.Head)
 	if err != nil {
 		return nil, err
 	}
-	followUp, err := repo.CreateCommit(ctx, head.Tree, "Apply the rewritten commits\n", parent)
+	followUp, err := repo.GetCommitWriter().Create(ctx, head.Tree, "Apply the rewritten commits\n", parent)
 	return advice.Run("git reset --soft", followUp.Abbreviate()), err
 }
 
@@ -133,7 +133,7 @@ func listAmendedEdits(ctx context.Context, repo *gitrepo.Repository, server *con
 		if refusal.Code != api.CodeBehind || parseError != nil {
 			continue
 		}
-		if isDropped, err := repo.IsAncestor(ctx, revision, droppedTip); err != nil || !isDropped {
+		if isDropped, err := repo.Ancestry.IsAncestor(revision, droppedTip); err != nil || !isDropped {
 			return nil, err
 		}
 		paths = append(paths, api.DecodePath(refusal.Path))

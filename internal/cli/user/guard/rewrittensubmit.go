@@ -37,7 +37,7 @@ func refuseDroppedCommit(ctx context.Context, repo *gitrepo.Repository, branch a
 	boundary, err := gittransfer.ListPushedBoundary(ctx, repo, commit)
 	canSquash := commit == repo.Head && len(boundary) == 1
 	if canSquash {
-		canSquash, err = repo.IsAncestor(ctx, boundary[0], landed)
+		canSquash, err = repo.Ancestry.IsAncestor(boundary[0], landed)
 	}
 	if err != nil {
 		return err

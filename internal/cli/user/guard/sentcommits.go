@@ -28,7 +28,7 @@ func (g *Guard) findDroppedSubmit(ctx context.Context, branch api.Branch, isCutO
 				return oid.Zero, oid.Zero, err
 			}
 		}
-		if hasLanded, err := g.repo.IsAncestor(ctx, sent, tip); hasLanded || err != nil {
+		if hasLanded, err := g.repo.Ancestry.IsAncestor(sent, tip); hasLanded || err != nil {
 			return sent, tip, err
 		}
 	}
@@ -38,11 +38,11 @@ func (g *Guard) findDroppedSubmit(ctx context.Context, branch api.Branch, isCutO
 // isInLocalBranch reports whether sent is an ancestor of HEAD or of submitted, which is HEAD without its withheld carries.
 // It starts no process if s.repo.BaseRevision is sent, or the merge that landed it.
 func isInLocalBranch(ctx context.Context, repo *gitrepo.Repository, sent, submitted oid.ID) (bool, error) {
-	if base, err := repo.ReadCommit(repo.BaseRevision); err == nil && (sent == repo.BaseRevision || slices.Contains(base.Parents, sent)) {
+	if base, err := repo.Objects.ReadCommit(repo.BaseRevision); err == nil && (sent == repo.BaseRevision || slices.Contains(base.Parents, sent)) {
 		return true, nil
 	}
-	if isAncestor, err := repo.IsAncestor(ctx, sent, submitted); isAncestor || err != nil || submitted == repo.Head {
+	if isAncestor, err := repo.Ancestry.IsAncestor(sent, submitted); isAncestor || err != nil || submitted == repo.Head {
 		return isAncestor, err
 	}
-	return repo.IsAncestor(ctx, sent, repo.Head)
+	return repo.Ancestry.IsAncestor(sent, repo.Head)
 }

@@ -31,7 +31,7 @@ func FindUnconfirmedCommit(ctx context.Context, repo *gitrepo.Repository, store 
 	}
 	// A cut-off replica can lack a push that a majority has accepted.
 	acceptedTip := record.FindLastUpdate(api.BranchRefPrefix + branch).NewTip
-	if _, err := repo.ReadCommit(acceptedTip); err == nil {
+	if _, err := repo.Objects.ReadCommit(acceptedTip); err == nil {
 		pushedTips = append(pushedTips, acceptedTip)
 	}
 	delete(otherTips, branch)

@@ -56,7 +56,7 @@ func findDroppedBy(
 		return DroppedCommits{}, err
 	}
 	for index, oldTip := range oldTips {
-		hadTip, err := repo.IsAncestor(ctx, tip, oldTip)
+		hadTip, err := repo.Ancestry.IsAncestor(tip, oldTip)
 		if err != nil {
 			return DroppedCommits{}, err
 		}
@@ -64,7 +64,7 @@ func findDroppedBy(
 			continue
 		}
 		// If the user's command kept tip, a later one of this program dropped it, such as "resend --discard".
-		if isKept, err := repo.IsAncestor(ctx, tip, newTips[index]); err != nil || isKept {
+		if isKept, err := repo.Ancestry.IsAncestor(tip, newTips[index]); err != nil || isKept {
 			return DroppedCommits{}, err
 		}
 		switch isRepublished, err := isRepublished(ctx, repo, tip, newTips[index], pushedTip); {
@@ -81,11 +81,11 @@ func findDroppedBy(
 // isRepublished reports whether the server's branch has had rewrittenTip without originalTip, and pushedTip has both.
 // The rewrite is then complete, and a later push has merged the originals again.
 func isRepublished(ctx context.Context, repo *gitrepo.Repository, originalTip, rewrittenTip, pushedTip oid.ID) (bool, error) {
-	if hasRewrite, err := repo.IsAncestor(ctx, rewrittenTip, pushedTip); err != nil || !hasRewrite || repo.TrackingTip.IsZero() {
+	if hasRewrite, err := repo.Ancestry.IsAncestor(rewrittenTip, pushedTip); err != nil || !hasRewrite || repo.TrackingTip.IsZero() {
 		return false, err
 	}
 	// The branch had the target of a reset before it got originalTip.
-	if isRewound, err := repo.IsAncestor(ctx, rewrittenTip, originalTip); err != nil || isRewound {
+	if isRewound, err := repo.Ancestry.IsAncestor(rewrittenTip, originalTip); err != nil || isRewound {
 		return false, err
 	}
 	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch, math.MaxInt32)
@@ -93,10 +93,10 @@ func isRepublished(ctx context.Context, repo *gitrepo.Repository, originalTip, r
 		return false, err
 	}
 	for _, earlierTip := range earlierTips {
-		if hasRewrite, err := repo.IsAncestor(ctx, rewrittenTip, earlierTip); err != nil || !hasRewrite {
+		if hasRewrite, err := repo.Ancestry.IsAncestor(rewrittenTip, earlierTip); err != nil || !hasRewrite {
 			return false, err
 		}
-		if hasOriginal, err := repo.IsAncestor(ctx, originalTip, earlierTip); err != nil || !hasOriginal {
+		if hasOriginal, err := repo.Ancestry.IsAncestor(originalTip, earlierTip); err != nil || !hasOriginal {
 			return err == nil, err
 		}
 	}
@@ -126,7 +126,7 @@ func findNewestDropped(ctx context.Context, repo *gitrepo.Repository, pushedTip 
 			continue
 		}
 		// Under clock skew, absent can have ancestors of HEAD.
-		if isKept, err := repo.IsAncestor(ctx, commit, repo.Head); err != nil || !isKept {
+		if isKept, err := repo.Ancestry.IsAncestor(commit, repo.Head); err != nil || !isKept {
 			return commit, err
 		}
 	}

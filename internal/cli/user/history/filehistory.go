@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -36,7 +37,7 @@ func ListFileCommits(
 		}
 		tip = oid.Zero
 		for _, id := range ids {
-			commit, err := repo.ReadCommit(id)
+			commit, err := repo.Objects.ReadCommit(id)
 			if err != nil {
 				return nil, err
 			}
@@ -63,7 +64,7 @@ func ListFileCommits(
 
 // findIdenticalSource returns the file that commit deleted while it created path with the same content, or "".
 func findIdenticalSource(ctx context.Context, repo *gitrepo.Repository, parent, commit oid.ID, path string) (string, error) {
-	versions, err := repo.LookUpVersions(path, parent, commit)
+	versions, err := repo.Trees.LookUpVersions(path, parent, commit)
 	if err != nil || versions[1].IsAbsent() {
 		return "", err
 	}
@@ -73,8 +74,8 @@ func findIdenticalSource(ctx context.Context, repo *gitrepo.Repository, parent, 
 		}
 		return versions[0].Path, nil // Only the letter case changed.
 	}
-	differences, err := repo.Diff(ctx, parent, commit)
-	index := slices.IndexFunc(differences, func(difference gitrepo.Difference) bool {
+	differences, err := repo.Trees.Diff(parent, commit)
+	index := slices.IndexFunc(differences, func(difference trees.Difference) bool {
 		return difference.New.IsAbsent() && difference.Old.ID == versions[1].ID
 	})
 	if index < 0 {

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/oid"
 )
@@ -46,7 +47,7 @@ func findCommonAncestor(ctx context.Context, repo *gitrepo.Repository, branch st
 	if private := localstate.ReadPrivateBranch(repo); private.Tip == repo.Head && private.Parent == tip {
 		return tip, tip, nil
 	}
-	base, err = repo.FindMergeBase(ctx, repo.Head, tip)
+	base, err = repo.Ancestry.FindMergeBase(repo.Head, tip)
 	return base, tip, err
 }
 
@@ -78,7 +79,7 @@ func HasExclusiveCommits(ctx context.Context, repo *gitrepo.Repository, branch, 
 	if err != nil || localTip.IsZero() || slices.Contains(exclusive, repo.GetMergeHead()) {
 		return !localTip.IsZero(), err
 	}
-	return repo.IsAncestor(ctx, exclusive[0], localTip)
+	return repo.Ancestry.IsAncestor(exclusive[0], localTip)
 }
 
 // ListUnpushed returns the ancestors of tips that are on none of the server's branches, parents first.
@@ -114,7 +115,7 @@ func collectPaths(ctx context.Context, commits []oid.ID, listPaths func(commit o
 	return paths, nil
 }
 
-func listDifferencePaths(differences []gitrepo.Difference) []string {
+func listDifferencePaths(differences []trees.Difference) []string {
 	paths := make([]string, len(differences))
 	for index, difference := range differences {
 		paths[index] = difference.New.Path
@@ -124,10 +125,10 @@ func listDifferencePaths(differences []gitrepo.Difference) []string {
 
 // HadContent reports whether a commit in base..tip gave path that content.
 func HadContent(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, content oid.ID) (bool, error) {
-	return hadVersion(ctx, repo, base, tip, path, func(version gitrepo.File) bool { return version.ID == content })
+	return hadVersion(ctx, repo, base, tip, path, func(version trees.File) bool { return version.ID == content })
 }
 
-func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, isMatch func(gitrepo.File) bool) (bool, error) {
+func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, isMatch func(trees.File) bool) (bool, error) {
 	if base == tip || base.IsZero() {
 		return false, nil
 	}
@@ -147,7 +148,7 @@ func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID,
 		if err != nil {
 			return false, err
 		}
-		if isMatch(versions[0]) && slices.ContainsFunc(versions[1:], func(version gitrepo.File) bool { return version != versions[0] }) {
+		if isMatch(versions[0]) && slices.ContainsFunc(versions[1:], func(version trees.File) bool { return version != versions[0] }) {
 			return true, nil
 		}
 	}
@@ -180,7 +181,7 @@ func ListEditedPaths(ctx context.Context, repo *gitrepo.Repository, base, tip oi
 	if base == tip || base.IsZero() {
 		return nil, nil
 	}
-	if commit, err := repo.ReadCommit(tip); err != nil || gitrepo.GetFirst(commit.Parents) == base {
+	if commit, err := repo.Objects.ReadCommit(tip); err != nil || gitrepo.GetFirst(commit.Parents) == base {
 		return nil, err
 	}
 	commits, err := repo.Ancestry.ListFirstParents([]oid.ID{tip}, []oid.ID{base})

@@ -57,7 +57,7 @@ func HasMergeWithOwnChanges(ctx context.Context, repo *gitrepo.Repository, exclu
 func JoinCommits(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID) (oid.ID, error) {
 	isParent := map[oid.ID]bool{}
 	for _, id := range commits {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -65,10 +65,10 @@ func JoinCommits(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID
 			isParent[parent] = true
 		}
 	}
-	tree, err := repo.GetTreeID(commits[0])
+	tree, err := repo.Trees.GetRoot(commits[0])
 	if err != nil {
 		return oid.Zero, err
 	}
 	parents := slices.DeleteFunc(slices.Clone(commits), func(id oid.ID) bool { return isParent[id] })
-	return repo.CreateTemporaryCommit(ctx, tree, "Join the commits that a rebase omits\n", parents...)
+	return repo.GetCommitWriter().CreateUnsigned(ctx, tree, "Join the commits that a rebase omits\n", parents...)
 }

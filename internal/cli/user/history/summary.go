@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -59,12 +60,12 @@ func GetCommitterEmail(ctx context.Context, repo *gitrepo.Repository) (string, e
 }
 
 // DiffWithParent returns the differences between commit and its first parent.
-func DiffWithParent(ctx context.Context, repo *gitrepo.Repository, commit oid.ID) ([]gitrepo.Difference, error) {
-	parsed, err := repo.ReadCommit(commit)
+func DiffWithParent(ctx context.Context, repo *gitrepo.Repository, commit oid.ID) ([]trees.Difference, error) {
+	parsed, err := repo.Objects.ReadCommit(commit)
 	if err != nil {
 		return nil, err
 	}
-	return repo.Diff(ctx, gitrepo.GetFirst(parsed.Parents), commit)
+	return repo.Trees.Diff(gitrepo.GetFirst(parsed.Parents), commit)
 }
 
 // ListPathsChangedByUnpushed returns the paths that the unpushed ancestors of tip change, once each.

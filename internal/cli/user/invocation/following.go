@@ -69,7 +69,7 @@ func listPossiblyFetched(ctx context.Context, repo *gitrepo.Repository, tips []o
 	untracked, err := gittransfer.ListUntrackedCommits(ctx, repo, tips...)
 	var commits []oid.ID
 	for _, id := range untracked {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}

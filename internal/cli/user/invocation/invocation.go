@@ -83,7 +83,6 @@ func (a *Invocation) InClone(action func(ctx context.Context, clone *workspace.W
 		if err != nil {
 			return err
 		}
-		defer clone.Close()
 		return refusal.ExplainError(action(command.Context(), clone, arguments))
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"causal.example/causal/internal/cli/user/checkout"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -78,7 +78,7 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 	}
 	for _, change := range changes {
 		if !isListed[change.Path] {
-			files, isListed[change.Path] = append(files, gitrepo.File{Path: change.Path}), true
+			files, isListed[change.Path] = append(files, trees.File{Path: change.Path}), true
 		}
 	}
 	result, err := c.ReplacePlaceholders(ctx, files)
@@ -92,7 +92,7 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 
 // ReplacePlaceholders gives their contents to the placeholders at the paths of files, which are HEAD's or absent.
 // If there is none, it starts no process and sends no request.
-func (c Cache) ReplacePlaceholders(ctx context.Context, files []gitrepo.File) (DownloadResult, error) {
+func (c Cache) ReplacePlaceholders(ctx context.Context, files []trees.File) (DownloadResult, error) {
 	var result DownloadResult
 	placeholders, err := snapshot.SelectPlaceholders(ctx, c.WorkingCopy, files)
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -92,7 +92,7 @@ func (c Cache) listReplacedFiles(ctx context.Context) ([]lfsfiles.PointerFile, e
 	for index, change := range changes {
 		paths[index] = change.Path
 	}
-	files, err := c.WorkingCopy.LookUpFiles(c.WorkingCopy.Head, paths)
+	files, err := c.WorkingCopy.Trees.LookUpFiles(c.WorkingCopy.Head, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) 
 }
 
 // SelectLostVersions is ListLostPaths for the versions in files.
-func (c Cache) SelectLostVersions(ctx context.Context, files []lfsfiles.PointerFile, asksServer bool) (lost []gitrepo.File, err error) {
+func (c Cache) SelectLostVersions(ctx context.Context, files []lfsfiles.PointerFile, asksServer bool) (lost []trees.File, err error) {
 	store := lfsfiles.GetLFSStore(c.WorkingCopy)
 	files = slices.DeleteFunc(files, func(file lfsfiles.PointerFile) bool { return store.HasObject(file.Pointer) })
 	isOnServer := pointerSet{}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
@@ -22,7 +23,7 @@ import (
 // Each file gets a line of its own, because the source's pattern would also match the
 // files that commit has outside LFS. The line is the first in the file's own directory,
 // where it outranks the parent directories and conflicts with no line that is appended later.
-func TrackWithLFS(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, pathsBySource map[oid.ID][]string) ([]gitrepo.File, error) {
+func TrackWithLFS(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, pathsBySource map[oid.ID][]string) ([]trees.File, error) {
 	linesByDirectory := map[string][]string{}
 	for source, paths := range pathsBySource {
 		untracked, err := listLosingLFS(ctx, repo, source, commit, paths)
@@ -35,7 +36,7 @@ func TrackWithLFS(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, 
 			linesByDirectory[directory] = append(linesByDirectory[directory], line)
 		}
 	}
-	var files []gitrepo.File
+	var files []trees.File
 	for _, directory := range slices.Sorted(maps.Keys(linesByDirectory)) {
 		slices.Sort(linesByDirectory[directory])
 		text := strings.Join(linesByDirectory[directory], "")
@@ -61,9 +62,9 @@ var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `
 // listLosingLFS returns those of paths that have the LFS filter in source and not in target.
 // It starts no process if the two have the same attributes files.
 func listLosingLFS(ctx context.Context, repo *gitrepo.Repository, source, target oid.ID, paths []string) ([]string, error) {
-	var sourceFiles, targetFiles []gitrepo.File
+	var sourceFiles, targetFiles []trees.File
 	for _, attributesPath := range ListAttributesPaths(paths) {
-		versions, err := repo.LookUpVersions(attributesPath, source, target)
+		versions, err := repo.Trees.LookUpVersions(attributesPath, source, target)
 		if err != nil {
 			return nil, err
 		}
@@ -93,7 +94,7 @@ func ListAttributesPaths(paths []string) (attributesPaths []string) {
 
 // SelectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.
 func SelectByFilter(
-	ctx context.Context, repo *gitrepo.Repository, attributesFiles []gitrepo.File, paths []string, hasLFS bool,
+	ctx context.Context, repo *gitrepo.Repository, attributesFiles []trees.File, paths []string, hasLFS bool,
 ) ([]string, error) {
 	directory, err := os.MkdirTemp("", "git-causal-")
 	if err != nil {
@@ -125,22 +126,22 @@ func SelectByFilter(
 }
 
 // prependText stores the file at filePath in commit, which may be absent, with text at its start.
-func prependText(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, filePath, text string) (gitrepo.File, error) {
+func prependText(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, filePath, text string) (trees.File, error) {
 	const byteOrderMark = "\ufeff"
-	file, err := repo.LookUpFile(commit, filePath)
+	file, err := repo.Trees.LookUpFile(commit, filePath)
 	if err != nil {
-		return gitrepo.File{}, err
+		return trees.File{}, err
 	}
 	if file.Mode.IsRegular() {
 		content, err := repo.Objects.ReadBlob(file.ID)
 		if err != nil {
-			return gitrepo.File{}, err
+			return trees.File{}, err
 		}
 		text += strings.TrimPrefix(string(content), byteOrderMark)
 	}
-	ids, err := repo.WriteObjects(ctx, object.TypeBlob, []byte(text))
+	ids, err := repo.Objects.Write(object.TypeBlob, []byte(text))
 	if err != nil {
-		return gitrepo.File{}, err
+		return trees.File{}, err
 	}
-	return gitrepo.File{Path: file.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+	return trees.File{Path: file.Path, Mode: object.ModeFile, ID: ids[0]}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
@@ -68,7 +69,7 @@ func readSmudgedContent(ctx context.Context, repo *gitrepo.Repository, pointerFi
 }
 
 // ReadSmallFile returns the content that a checkout of file would write, or nil if that has more than maxSize bytes.
-func ReadSmallFile(ctx context.Context, repo *gitrepo.Repository, file gitrepo.File, maxSize int64) (content []byte, err error) {
+func ReadSmallFile(ctx context.Context, repo *gitrepo.Repository, file trees.File, maxSize int64) (content []byte, err error) {
 	err = ReadContent(ctx, repo, file.ID, maxSize, func(reader io.Reader) (err error) {
 		content, err = io.ReadAll(reader)
 		return err
@@ -77,7 +78,7 @@ func ReadSmallFile(ctx context.Context, repo *gitrepo.Repository, file gitrepo.F
 }
 
 // PrefetchFiles downloads the blobs of files in one request, if this is a partial clone. Git would send one each.
-func PrefetchFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) error {
+func PrefetchFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
 	if len(files) < 2 {
 		return nil
 	}
@@ -85,7 +86,7 @@ func PrefetchFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrep
 }
 
 // FetchFiles is PrefetchFiles for a caller that needs the blobs without reading them.
-func FetchFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) error {
+func FetchFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
 	if len(files) == 0 || repo.Config.Get("remote."+repo.Remote+".promisor") != "true" {
 		return nil
 	}

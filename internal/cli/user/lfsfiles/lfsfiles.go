@@ -36,14 +36,14 @@ func StartProgress(repo *gitrepo.Repository, label string, totalSize int64) (cou
 
 // PointerFile is a version of a file whose blob is an LFS pointer.
 type PointerFile struct {
-	gitrepo.File
+	trees.File
 	Pointer lfspointer.Pointer
 	// HasExtensions reports that Pointer.Size is not the size of the working file. See lfspointer.HasExtensions.
 	HasExtensions bool
 }
 
 // SelectPointerFiles returns those of files whose blobs are in the clone and are pointers, in the same order.
-func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]PointerFile, error) {
+func SelectPointerFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File) ([]PointerFile, error) {
 	isSmall, err := repo.FindSmallBlobs(ctx, files, lfspointer.MaxSize)
 	if err != nil {
 		return nil, err

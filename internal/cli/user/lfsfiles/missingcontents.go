@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
@@ -27,7 +28,7 @@ func ListIntroducedPointerFiles(ctx context.Context, repo *gitrepo.Repository, t
 
 // ListAbsentVersions returns the versions that the unpushed ancestors of tip
 // add and whose blobs this partial clone has not downloaded. It downloads nothing.
-func ListAbsentVersions(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (versions []gitrepo.File, _ error) {
+func ListAbsentVersions(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (versions []trees.File, _ error) {
 	output, err := repo.Git.Read(ctx, "rev-list", "--objects", "--quiet", "--missing=print", tip.String(), "--not", "--remotes="+repo.Remote)
 	if err != nil || output == "" {
 		return nil, err

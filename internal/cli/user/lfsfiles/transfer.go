@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfstransfer"
 	"causal.example/causal/internal/git/lfspointer"
@@ -30,7 +31,7 @@ func ListUnpushedObjects(ctx context.Context, repo *gitrepo.Repository, tips ...
 	if err != nil {
 		return nil, err
 	}
-	var files, replaced []gitrepo.File
+	var files, replaced []trees.File
 	isChanged := map[string]bool{}
 	for _, commit := range commits {
 		differences, err := repo.DiffWithFirstParent(commit)
@@ -69,7 +70,7 @@ func FindDownloadBases(ctx context.Context, repo *gitrepo.Repository, files []Po
 			paths = append(paths, file.Path)
 		}
 	}
-	current, err := repo.LookUpFiles(repo.Head, paths)
+	current, err := repo.Trees.LookUpFiles(repo.Head, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func DownloadFiles(ctx context.Context, repo *gitrepo.Repository, files []Pointe
 	return repo.DownloadLFS(ctx, bases)
 }
 
-func readPointersByPath(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) (map[string]lfspointer.Pointer, error) {
+func readPointersByPath(ctx context.Context, repo *gitrepo.Repository, files []trees.File) (map[string]lfspointer.Pointer, error) {
 	pointerFiles, err := SelectPointerFiles(ctx, repo, files)
 	pointers := make(map[string]lfspointer.Pointer, len(pointerFiles))
 	for _, file := range pointerFiles {

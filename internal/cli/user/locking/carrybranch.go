@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/reference"
@@ -68,7 +69,7 @@ func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([
 	for _, commit := range []oid.ID{revision, r.parent} {
 		var absentPaths []string
 		for _, path := range paths {
-			if file, err := r.repo.LookUpFile(commit, path); err != nil {
+			if file, err := r.repo.Trees.LookUpFile(commit, path); err != nil {
 				return nil, err
 			} else if file.IsAbsent() {
 				absentPaths = append(absentPaths, path)
@@ -81,18 +82,18 @@ func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([
 
 // listChanges omits submodules, and the sidecars of directories, which AddDirectorySidecars adds.
 func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]reference.Change, error) {
-	mergeBase, err := r.repo.FindMergeBase(ctx, r.parent, revision)
+	mergeBase, err := r.repo.Ancestry.FindMergeBase(r.parent, revision)
 	if err != nil {
 		return nil, err
 	}
-	differences, err := r.repo.Diff(ctx, mergeBase, revision)
+	differences, err := r.repo.Trees.Diff(mergeBase, revision)
 	if err != nil {
 		return nil, err
 	}
 	var changes []reference.Change
 	for _, difference := range differences {
 		theirs := difference.New
-		ours, err := r.repo.LookUpFile(r.parent, theirs.Path)
+		ours, err := r.repo.Trees.LookUpFile(r.parent, theirs.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +111,7 @@ func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]refer
 			return nil, err
 		}
 		if hasOwner {
-			owner, err := r.repo.LookUpFile(revision, filekey.GetGroupPath(theirs.Path))
+			owner, err := r.repo.Trees.LookUpFile(revision, filekey.GetGroupPath(theirs.Path))
 			if err != nil {
 				return nil, err
 			}
@@ -128,17 +129,17 @@ func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]refer
 func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths []string) (*reference.Index, error) {
 	targets := make([]reference.Target, len(paths))
 	// sources are the files that can have a GUID, and targetIndexes has the target of each.
-	var sources []gitrepo.File
+	var sources []trees.File
 	var targetIndexes []int
 	for index, path := range paths {
 		targets[index].Path = path
-		files, err := r.repo.ListSidecars(revision, path)
+		files, err := r.repo.Trees.ListSidecars(revision, path)
 		if err != nil {
 			return nil, err
 		}
-		files = slices.DeleteFunc(files, func(sidecar gitrepo.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
+		files = slices.DeleteFunc(files, func(sidecar trees.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
 		if reference.CanEmbedUID(path) {
-			file, err := r.repo.LookUpFile(revision, path)
+			file, err := r.repo.Trees.LookUpFile(revision, path)
 			if err != nil {
 				return nil, err
 			}
@@ -147,7 +148,7 @@ func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths [
 		sources, targetIndexes = append(sources, files...), append(targetIndexes, slices.Repeat([]int{index}, len(files))...)
 	}
 	guids := make([]string, len(sources))
-	err := r.visitFiles(ctx, sources, func(index int, file gitrepo.File) error {
+	err := r.visitFiles(ctx, sources, func(index int, file trees.File) error {
 		if reference.CanEmbedUID(file.Path) {
 			return lfsfiles.ReadContent(ctx, r.repo, file.ID, maxEmbeddedUIDFileSize, func(content io.Reader) error {
 				guids[index] = reference.ReadEmbeddedUID(content)
@@ -168,14 +169,14 @@ func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths [
 
 // searchFiles returns one referrer per path. A deleted file, an empty one and a symbolic link refer to nothing.
 func (r branchReader) searchFiles(ctx context.Context, index *reference.Index, revision oid.ID, paths []string) ([]reference.Referrer, error) {
-	files, err := r.repo.LookUpFiles(revision, paths)
+	files, err := r.repo.Trees.LookUpFiles(revision, paths)
 	if err != nil {
 		return nil, err
 	}
 	referrers := sliceutil.MapSlice(paths, func(path string) reference.Referrer {
 		return reference.Referrer{Path: path, Result: reference.Result{IsComplete: true}}
 	})
-	return referrers, r.visitFiles(ctx, files, func(offset int, file gitrepo.File) error {
+	return referrers, r.visitFiles(ctx, files, func(offset int, file trees.File) error {
 		return lfsfiles.ReadContent(ctx, r.repo, file.ID, math.MaxInt64, func(content io.Reader) (err error) {
 			referrers[offset].Result, err = index.Search(file.Path, content)
 			return err
@@ -184,8 +185,8 @@ func (r branchReader) searchFiles(ctx context.Context, index *reference.Index, r
 }
 
 // visitFiles fetches the blobs of the regular ones among files, and calls visit for them concurrently.
-func (r branchReader) visitFiles(ctx context.Context, files []gitrepo.File, visit func(index int, file gitrepo.File) error) error {
-	isIrregular := func(file gitrepo.File) bool { return !file.Mode.IsRegular() }
+func (r branchReader) visitFiles(ctx context.Context, files []trees.File, visit func(index int, file trees.File) error) error {
+	isIrregular := func(file trees.File) bool { return !file.Mode.IsRegular() }
 	if err := lfsfiles.PrefetchFiles(ctx, r.repo, slices.DeleteFunc(slices.Clone(files), isIrregular)); err != nil {
 		return err
 	}

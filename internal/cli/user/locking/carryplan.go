@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/positions"
@@ -88,7 +89,7 @@ func requireConfirmation(
 		}
 		// HEAD can have a retracted edit on top of that revision.
 		revision, _ := oid.Parse(link.Revision) // containsRevision has parsed it.
-		versions, err := repo.LookUpVersions(link.Path, repo.Head, revision)
+		versions, err := repo.Trees.LookUpVersions(link.Path, repo.Head, revision)
 		return err == nil && versions[0].ID == versions[1].ID
 	}
 	if refusal := plan.refuseUnconfirmed(job, carried, isInHead); refusal != nil {
@@ -114,7 +115,7 @@ func listReplacingLinks(ctx context.Context, repo *gitrepo.Repository, parent oi
 			}
 		}
 		// If HEAD has the version of parent, its merge with the carry takes the carried version.
-		versions, err := repo.LookUpVersions(file.Link.Path, parent, repo.Head)
+		versions, err := repo.Trees.LookUpVersions(file.Link.Path, parent, repo.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -135,7 +136,7 @@ func hasUnpushedMerge(ctx context.Context, repo *gitrepo.Repository, parent oid.
 	if err != nil || !isInHead {
 		return false, err
 	}
-	return repo.IsAncestor(ctx, parent, repo.Head)
+	return repo.Ancestry.IsAncestor(parent, repo.Head)
 }
 
 // LoadCarriedFiles returns the version of each file that plan, a result of planCompleteCarry, takes.
@@ -158,12 +159,12 @@ func LoadCarriedFiles(ctx context.Context, repo *gitrepo.Repository, plan carryP
 
 // mergeCarriedMode gives file the executable bit that the parent of plan has, if only the parent has changed it.
 func mergeCarriedMode(ctx context.Context, repo *gitrepo.Repository, plan carryPlan, file *carry.File) error {
-	ours, err := repo.LookUpFile(plan.parent, file.Path)
+	ours, err := repo.Trees.LookUpFile(plan.parent, file.Path)
 	if err != nil || ours.IsAbsent() || file.IsAbsent() || ours.Mode == file.Mode {
 		return err
 	}
 	revision := plan.revisions[file.Revision]
-	mergeBase, err := repo.FindMergeBase(ctx, plan.parent, revision)
+	mergeBase, err := repo.Ancestry.FindMergeBase(plan.parent, revision)
 	if err == nil {
 		file.File, err = repo.MergeMode(file.File, mergeBase, plan.parent, revision)
 	}
@@ -180,7 +181,7 @@ func lookUpCarriedFiles(repo *gitrepo.Repository, plan carryPlan) ([]carry.File,
 	var groups []int
 	for _, planned := range plan.Files {
 		link, key := planned.Link, filekey.FromPath(planned.Link.Path)
-		versions, err := repo.LookUpVersions(link.Path, plan.revisions[link.Revision], plan.parent)
+		versions, err := repo.Trees.LookUpVersions(link.Path, plan.revisions[link.Revision], plan.parent)
 		if err != nil {
 			return nil, err
 		}
@@ -210,7 +211,7 @@ func addAttributesFiles(ctx context.Context, repo *gitrepo.Repository, plan carr
 	}
 	keysByDirectory := map[string]filekey.Key{}
 	for _, attributesFile := range attributesFiles {
-		previous, err := repo.LookUpFile(plan.parent, attributesFile.Path)
+		previous, err := repo.Trees.LookUpFile(plan.parent, attributesFile.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -242,7 +243,7 @@ func addDirectorySidecars(ctx context.Context, repo *gitrepo.Repository, plan ca
 	// A directory that the other branch moved keeps its GUID at the old path here, and no GUID may occur twice.
 	isUsedGUID := map[string]bool{}
 	for directory := range hasDelete {
-		sidecars, err := repo.ListSidecars(plan.parent, directory)
+		sidecars, err := repo.Trees.ListSidecars(plan.parent, directory)
 		if err != nil {
 			return nil, err
 		}
@@ -278,7 +279,7 @@ func addDirectorySidecars(ctx context.Context, repo *gitrepo.Repository, plan ca
 // They can be in a later commit than the directory's first asset, as that asset's own can.
 func findDirectorySidecars(repo *gitrepo.Repository,
 	plan carryPlan, created []carry.File, directory string,
-) (carry.File, []gitrepo.File, error) {
+) (carry.File, []trees.File, error) {
 	hasSameRevision := func(left, right carry.File) bool { return left.Revision == right.Revision }
 	for _, file := range slices.CompactFunc(created, hasSameRevision) {
 		sidecars, err := filestate.ListMissingSidecars(repo, plan.parent, plan.revisions[file.Revision], directory)

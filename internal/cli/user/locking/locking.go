@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
@@ -187,7 +188,7 @@ func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api
 	}
 	for index, selector := range selectors {
 		matchCount := 0
-		addFile := func(file gitrepo.File) error {
+		addFile := func(file trees.File) error {
 			matchCount++
 			if key := filekey.FromPath(file.Path); !isListed[key] {
 				isListed[key], request.Paths = true, append(request.Paths, file.Path)
@@ -198,7 +199,7 @@ func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api
 			return nil
 		}
 		if selector.IsSingleFile() {
-			err = cmp.Or(addFile(gitrepo.File{Path: selector.Path}), reserveIfAbsent(repo, &request, selector.Path))
+			err = cmp.Or(addFile(trees.File{Path: selector.Path}), reserveIfAbsent(repo, &request, selector.Path))
 		} else {
 			request.SkipMergeable = true
 			err = expandPushedFiles(repo, selector, addFile)
@@ -214,8 +215,8 @@ func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api
 }
 
 // expandPushedFiles calls visit for the base revision's files that selector matches, including one that a directory has replaced.
-func expandPushedFiles(repo *gitrepo.Repository, selector pathspec.Selector, visit func(gitrepo.File) error) error {
-	replaced, err := repo.LookUpFile(repo.BaseRevision, selector.Path)
+func expandPushedFiles(repo *gitrepo.Repository, selector pathspec.Selector, visit func(trees.File) error) error {
+	replaced, err := repo.Trees.LookUpFile(repo.BaseRevision, selector.Path)
 	if err == nil && replaced.Mode.IsBlob() {
 		err = visit(replaced)
 	}
@@ -227,7 +228,7 @@ func expandPushedFiles(repo *gitrepo.Repository, selector pathspec.Selector, vis
 
 // reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.
 func reserveIfAbsent(repo *gitrepo.Repository, request *api.LockRequest, namedPath string) error {
-	pushed, err := repo.LookUpFile(repo.BaseRevision, namedPath)
+	pushed, err := repo.Trees.LookUpFile(repo.BaseRevision, namedPath)
 	if pushed.IsAbsent() {
 		request.ReservedPaths = append(request.ReservedPaths, namedPath)
 	}
@@ -366,7 +367,7 @@ func reportRedirectors(repo *gitrepo.Repository, reporter notice.Reporter, locks
 func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, paths, synced []string) error {
 	var omitted []string
 	for _, absentPath := range paths {
-		versions, err := repo.LookUpVersions(absentPath, repo.BaseRevision, repo.Head)
+		versions, err := repo.Trees.LookUpVersions(absentPath, repo.BaseRevision, repo.Head)
 		if err != nil {
 			return err
 		}

@@ -198,7 +198,7 @@ func hasUnplannedChange(repo *gitrepo.Repository, plan carryPlan, tip oid.ID, be
 		if isPlanned[filekey.FromPath(file.Path)] {
 			continue
 		}
-		versions, err := repo.LookUpVersions(file.Path, plan.parent, tip)
+		versions, err := repo.Trees.LookUpVersions(file.Path, plan.parent, tip)
 		if err != nil || versions[0].ID != versions[1].ID {
 			return true, err
 		}
@@ -290,7 +290,7 @@ func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, serve
 	}
 	var paths []string
 	for _, file := range job.behind {
-		versions, err := repo.LookUpVersions(file.Path, repo.Head, repaired.Tip)
+		versions, err := repo.Trees.LookUpVersions(file.Path, repo.Head, repaired.Tip)
 		if err != nil {
 			return err
 		}
@@ -314,7 +314,7 @@ func refuseSupersededVersions(repo *gitrepo.Repository, changes changeset.LocalF
 		if report.Change != changeset.ChangeUncommitted || report.MissingLink == nil {
 			continue
 		}
-		committed, err := repo.LookUpFile(repo.Head, report.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, report.Path)
 		if err != nil {
 			return err
 		}
@@ -429,7 +429,7 @@ func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error
 func listDeletedSidecars(ctx context.Context, repo *gitrepo.Repository, owners []string) ([]string, error) {
 	var paths []string
 	for _, owner := range owners {
-		sidecars, err := repo.ListSidecars(repo.Head, owner)
+		sidecars, err := repo.Trees.ListSidecars(repo.Head, owner)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/lockset"
@@ -32,7 +33,7 @@ func reportDroppedCarries(repo *gitrepo.Repository, reporter notice.Reporter, lo
 	}
 	var dropped []carry.File
 	for _, file := range local.ListFiles(func(key filekey.Key) bool { return !isTaken[key] }) {
-		versions, err := repo.LookUpVersions(file.Path, local.Tip, repo.Head)
+		versions, err := repo.Trees.LookUpVersions(file.Path, local.Tip, repo.Head)
 		if err != nil {
 			return err
 		}
@@ -50,7 +51,7 @@ func (l *Locker) reportKeptVersions(ctx context.Context, job *lockJob) error {
 	if len(job.result.Synced) == 0 || l.repo.Head == l.repo.BaseRevision {
 		return nil
 	}
-	differences, err := l.repo.Diff(ctx, l.repo.BaseRevision, l.repo.Head)
+	differences, err := l.repo.Trees.Diff(l.repo.BaseRevision, l.repo.Head)
 	if err != nil {
 		return err
 	}
@@ -86,14 +87,14 @@ func (l *Locker) reportNewPaths(ctx context.Context, job *lockJob, replacedPaths
 	if job.previousTip.IsZero() {
 		return nil
 	}
-	differences, err := l.repo.Diff(ctx, job.previousTip, l.repo.Head)
+	differences, err := l.repo.Trees.Diff(job.previousTip, l.repo.Head)
 	if err != nil {
 		return err
 	}
 	isReplaced := pathspec.MatchFiles(replacedPaths[:min(len(replacedPaths), connection.MaxListedLocks)])
 	isLocked := pathspec.MatchFiles(job.request.Paths)
 	// A move changes two paths, so most syncs need no request.
-	if !slices.ContainsFunc(differences, func(change gitrepo.Difference) bool {
+	if !slices.ContainsFunc(differences, func(change trees.Difference) bool {
 		return !change.New.IsAbsent() && !isLocked(change.New.Path)
 	}) {
 		return nil
@@ -109,7 +110,7 @@ func (l *Locker) reportNewPaths(ctx context.Context, job *lockJob, replacedPaths
 		} else if err != nil {
 			return err
 		}
-		file, err := l.repo.LookUpFile(l.repo.Head, newPath)
+		file, err := l.repo.Trees.LookUpFile(l.repo.Head, newPath)
 		if err != nil {
 			return err
 		}

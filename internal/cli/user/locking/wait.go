@@ -86,7 +86,6 @@ func followHead(ctx context.Context, repo *gitrepo.Repository, options commandli
 	if err != nil {
 		return err
 	}
-	defer current.Close()
 	if current.Branch != repo.Branch {
 		return advice.Refuse(refusal.CodeUsage, "The working copy left branch "+explain.FormatName(repo.Branch)+" during the wait. Nothing was locked.",
 			advice.NewRemedy("Lock the files on the current branch", options.BuildCommand()))

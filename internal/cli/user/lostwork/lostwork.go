@@ -243,8 +243,8 @@ func (d *Detector) ArchiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID
 		if work.Branch != d.repo.Branch && work.Branch != d.repo.GetUpstream(d.repo.Branch) {
 			continue
 		}
-		wasContained, oldError := d.repo.IsAncestor(ctx, work.Commit, oldTip)
-		isContained, newError := d.repo.IsAncestor(ctx, work.Commit, newTip)
+		wasContained, oldError := d.repo.Ancestry.IsAncestor(work.Commit, oldTip)
+		isContained, newError := d.repo.Ancestry.IsAncestor(work.Commit, newTip)
 		if err = cmp.Or(oldError, newError); err == nil && wasContained && !isContained {
 			_, err = ArchiveWork(ctx, d.repo, d.store, work)
 		}

@@ -92,10 +92,10 @@ type CommitGraph struct {
 // NewCommitGraph returns a graph in which a commit that the clone lacks has no merge base.
 func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *CommitGraph {
 	return &CommitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
-		if absent, err := repo.ListMissingCommits(ctx, left, right); err != nil || len(absent) > 0 {
-			return oid.Zero, err
+		if !repo.Objects.Has(left) || !repo.Objects.Has(right) {
+			return oid.Zero, nil
 		}
-		return repo.FindMergeBase(ctx, left, right)
+		return repo.Ancestry.FindMergeBase(left, right)
 	}}
 }
 

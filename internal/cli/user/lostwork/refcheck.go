@@ -146,10 +146,7 @@ func (c *refCheck) listCheckedTips(ctx context.Context) ([]history.KeptRef, erro
 		if !update.IsLost || !update.IsFastForward() {
 			continue
 		}
-		absent, err := c.repo.ListMissingCommits(ctx, update.NewTip, update.Submitted)
-		if err != nil {
-			return nil, err
-		}
+		absent := c.repo.Objects.ListMissing([]oid.ID{update.NewTip, update.Submitted})
 		for _, commit := range []oid.ID{update.NewTip, update.Submitted} {
 			if !slices.Contains(absent, commit) {
 				c.lostPushes[branchCommit{update.GetBranch(), commit}] = update
@@ -279,7 +276,7 @@ func (c *refCheck) isWorkNeeded(ctx context.Context, work MissingWork) (bool, er
 	for _, follower := range c.followers[work.Branch] {
 		tip, err := c.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
 		if err == nil {
-			tip, err = c.repo.FindMergeBase(ctx, tip, work.Commit)
+			tip, err = c.repo.Ancestry.FindMergeBase(tip, work.Commit)
 		}
 		if err != nil || c.isMissing(work.Branch, tip) {
 			return err == nil, err

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/rewrite"
@@ -121,11 +122,11 @@ func buildMergeRequest(
 func listResolvedPaths(ctx context.Context, repo *gitrepo.Repository, merge rewrite.Merge) ([]string, error) {
 	var paths []string
 	for _, path := range merge.Resolved {
-		sides, err := repo.LookUpVersions(path, merge.Ours, merge.Theirs)
+		sides, err := repo.Trees.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
 			return nil, err
 		}
-		file, err := repo.LookUpInTree(merge.Tree, path)
+		file, err := repo.Trees.LookUpInTree(merge.Tree, path)
 		hasMarkers := false
 		if err == nil && !slices.Contains(sides, file) {
 			hasMarkers, err = snapshot.HasCommittedMarkers(ctx, repo, file)
@@ -168,7 +169,7 @@ func applyMergeReply(ctx context.Context, repo *gitrepo.Repository, server *conn
 	if err != nil {
 		return plan, err
 	}
-	plan.CorrectedPaths = sliceutil.MapSlice(files, func(file gitrepo.File) string { return file.Path })
+	plan.CorrectedPaths = sliceutil.MapSlice(files, func(file trees.File) string { return file.Path })
 	isDecided := pathspec.MatchFiles(slices.Concat(plan.CorrectedPaths, plan.StalePaths, plan.UndecidedPaths))
 	plan.TextConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
 	lostEdits, err := rewrite.ListLostEdits(ctx, repo, merge, sliceutil.MapSlice(reply.RenamedEdits, api.DecodePath), files)
@@ -188,7 +189,7 @@ func applyMergeReply(ctx context.Context, repo *gitrepo.Repository, server *conn
 		}
 	}
 	plan.Tree, err = rewrite.ReplaceInMerge(ctx, repo, merge, append(files, lostEdits...))
-	if errors.Is(err, gitrepo.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
+	if errors.Is(err, trees.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
 		plan.Tree, plan.UndecidedPaths, err = merge.Tree, append(plan.UndecidedPaths, merge.Conflicts...), nil
 	}
@@ -198,7 +199,7 @@ func applyMergeReply(ctx context.Context, repo *gitrepo.Repository, server *conn
 // loadPlannedFiles downloads the revisions that are not the merge's own.
 func loadPlannedFiles(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, merge rewrite.Merge, planned []api.PlannedFile,
-) ([]gitrepo.File, error) {
+) ([]trees.File, error) {
 	revisions := map[string]oid.ID{connection.FormatID(merge.Ours): merge.Ours, connection.FormatID(merge.Theirs): merge.Theirs}
 	var links []api.Link
 	for _, file := range planned {
@@ -213,11 +214,11 @@ func loadPlannedFiles(
 		}
 		maps.Copy(revisions, fetched)
 	}
-	files := make([]gitrepo.File, len(planned))
+	files := make([]trees.File, len(planned))
 	for index, file := range planned {
-		tree, err := repo.GetTreeID(revisions[file.Revision])
+		tree, err := repo.Trees.GetRoot(revisions[file.Revision])
 		if err == nil {
-			files[index], err = repo.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
+			files[index], err = repo.Trees.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
 		}
 		if err == nil && !tree.IsZero() {
 			files[index], err = repo.MergeMode(files[index], merge.Base, merge.Ours, merge.Theirs)

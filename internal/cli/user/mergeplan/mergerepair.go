@@ -88,11 +88,11 @@ func checkResolutionsOnto(repo *gitrepo.Repository,
 	}
 	isConflict, isTextConflict := pathspec.MatchFiles(merge.Conflicts), pathspec.MatchFiles(plan.TextConflicts)
 	for _, path := range slices.DeleteFunc(slices.Concat(merge.Conflicts, merge.Resolved), isDropped) {
-		versions, err := repo.LookUpVersions(path, repo.SharedBase, onto, merge.Ours)
+		versions, err := repo.Trees.LookUpVersions(path, repo.SharedBase, onto, merge.Ours)
 		if err != nil {
 			return err
 		}
-		resolved, err := repo.LookUpInTree(merge.Tree, path)
+		resolved, err := repo.Trees.LookUpInTree(merge.Tree, path)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func repairFastForward(
 		if id != forkPoint {
 			continue
 		}
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil || len(commit.Parents) == 0 {
 			return nil, err
 		}
@@ -123,10 +123,10 @@ func repairFastForward(
 	if forkPoint == base || base.IsZero() {
 		return nil, nil
 	}
-	if isForward, err := repo.IsAncestor(ctx, base, forkPoint); !isForward {
+	if isForward, err := repo.Ancestry.IsAncestor(base, forkPoint); !isForward {
 		return nil, err
 	}
-	tree, err := repo.GetTreeID(forkPoint)
+	tree, err := repo.Trees.GetRoot(forkPoint)
 	if err != nil {
 		return nil, err
 	}

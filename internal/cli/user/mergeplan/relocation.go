@@ -21,7 +21,7 @@ func AddRelocationConflicts(ctx context.Context, repo *gitrepo.Repository, merge
 	relocations, err := rewrite.ListRelocations(ctx, repo, merge.Ours, merge.Theirs)
 	isConflict := pathspec.MatchFiles(plan.TextConflicts)
 	for _, relocation := range relocations {
-		file, err := repo.LookUpInTree(plan.Tree, relocation.Path)
+		file, err := repo.Trees.LookUpInTree(plan.Tree, relocation.Path)
 		if err != nil {
 			return nil, err
 		}

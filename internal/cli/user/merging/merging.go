@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localcarry"
@@ -113,7 +114,7 @@ func (m *Merger) Merge(ctx context.Context, options merge.Options) (MergeResult,
 	result.Corrected = append(result.Corrected, job.Plan.CorrectedPaths...)
 	result.PathsByOutcome = map[string][]string{}
 	for _, path := range result.Corrected {
-		versions, err := m.repo.LookUpVersions(path, m.repo.Head, job.Merged)
+		versions, err := m.repo.Trees.LookUpVersions(path, m.repo.Head, job.Merged)
 		if err != nil {
 			return result, err
 		}
@@ -221,7 +222,7 @@ func (m *Merger) BuildMerge(ctx context.Context, job *mergeJob) error {
 	if err != nil || job.Theirs.IsZero() {
 		return err
 	}
-	ancestor, err := m.repo.FindMergeBase(ctx, job.ours, job.Theirs)
+	ancestor, err := m.repo.Ancestry.FindMergeBase(job.ours, job.Theirs)
 	if err != nil || ancestor == job.Theirs {
 		return err
 	}
@@ -274,14 +275,14 @@ func (m *Merger) BuildMerge(ctx context.Context, job *mergeJob) error {
 // LFS pointer or binary, or marks them as undecided. The working tree cannot show both sides of those with conflict markers.
 func decideWholeFileConflicts(ctx context.Context, repo *gitrepo.Repository, merge rewrite.Merge, shared mergeplan.MergeContext, plan *mergeplan.MergePlan) (err error) {
 	var textConflicts []string
-	var chosenFiles []gitrepo.File
+	var chosenFiles []trees.File
 	for _, path := range plan.TextConflicts {
-		sides, err := repo.LookUpVersions(path, merge.Ours, merge.Theirs)
+		sides, err := repo.Trees.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
 			return err
 		}
 		switch {
-		case slices.ContainsFunc(sides, gitrepo.File.IsAbsent) || !slices.ContainsFunc(sides, func(file gitrepo.File) bool { return snapshot.IsOpaque(repo, file) }):
+		case slices.ContainsFunc(sides, trees.File.IsAbsent) || !slices.ContainsFunc(sides, func(file trees.File) bool { return snapshot.IsOpaque(repo, file) }):
 			textConflicts = append(textConflicts, path)
 		case shared.KeepsOurs.Match(path):
 			chosenFiles, plan.CorrectedPaths = append(chosenFiles, sides[0]), append(plan.CorrectedPaths, path)
@@ -292,7 +293,7 @@ func decideWholeFileConflicts(ctx context.Context, repo *gitrepo.Repository, mer
 		}
 	}
 	plan.TextConflicts = textConflicts
-	plan.Tree, err = repo.ReplaceFiles(ctx, plan.Tree, chosenFiles)
+	plan.Tree, err = repo.Trees.ReplaceFiles(plan.Tree, chosenFiles)
 	return err
 }
 
@@ -314,7 +315,7 @@ func (m *Merger) removeSquashedCarries(ctx context.Context, job *mergeJob) error
 				return err
 			}
 		}
-		theirs, err := m.repo.LookUpFile(job.Theirs, file.Path)
+		theirs, err := m.repo.Trees.LookUpFile(job.Theirs, file.Path)
 		if err != nil {
 			return err
 		}
@@ -337,7 +338,7 @@ func (m *Merger) applyMerge(ctx context.Context, job mergeJob, result *MergeResu
 	textConflicts := job.Plan.TextConflicts
 	if len(textConflicts) > 0 {
 		// PrepareUpdate would stage a file that already has the merged content, and Git starts no merge then.
-		changedPaths, err := m.repo.ListDifferentPaths(ctx, job.ours, job.Merged)
+		changedPaths, err := m.repo.Trees.ListDifferentPaths(job.ours, job.Merged)
 		if err != nil {
 			return err
 		}

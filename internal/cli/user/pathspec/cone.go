@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -80,13 +81,13 @@ func (c Cone) HasFile(path string) bool {
 type CheckoutWalk struct {
 	Repo   *gitrepo.Repository
 	Cone   Cone
-	IsSeen map[gitrepo.File]bool
+	IsSeen map[trees.File]bool
 	// SourceTrees has the source's directories whose entries are not in isSeen yet, by path.
 	SourceTrees map[string]oid.ID
-	Files       []gitrepo.File
+	Files       []trees.File
 }
 
-func (w *CheckoutWalk) VisitEntry(entry gitrepo.File) error {
+func (w *CheckoutWalk) VisitEntry(entry trees.File) error {
 	if w.IsSeen[entry] {
 		return nil
 	}
@@ -97,7 +98,7 @@ func (w *CheckoutWalk) VisitEntry(entry gitrepo.File) error {
 	if entry.Mode != object.ModeTree || (entry.Path != "" && !w.Cone.HasDirectory(entry.Path)) {
 		return nil
 	}
-	source := gitrepo.File{Path: entry.Path, ID: w.SourceTrees[entry.Path]}
+	source := trees.File{Path: entry.Path, ID: w.SourceTrees[entry.Path]}
 	delete(w.SourceTrees, entry.Path)
 	if err := visitChildren(w.Repo, source, w.skipSourceEntry); err != nil {
 		return err
@@ -105,7 +106,7 @@ func (w *CheckoutWalk) VisitEntry(entry gitrepo.File) error {
 	return visitChildren(w.Repo, entry, w.VisitEntry)
 }
 
-func (w *CheckoutWalk) skipSourceEntry(entry gitrepo.File) error {
+func (w *CheckoutWalk) skipSourceEntry(entry trees.File) error {
 	w.IsSeen[entry] = true
 	if entry.Mode == object.ModeTree {
 		w.SourceTrees[entry.Path] = entry.ID
@@ -114,7 +115,7 @@ func (w *CheckoutWalk) skipSourceEntry(entry gitrepo.File) error {
 }
 
 // visitChildren bypasses the cache of readTree, which would keep every version of a wide directory.
-func visitChildren(repo *gitrepo.Repository, directory gitrepo.File, visit func(gitrepo.File) error) error {
+func visitChildren(repo *gitrepo.Repository, directory trees.File, visit func(trees.File) error) error {
 	if directory.ID.IsZero() {
 		return nil
 	}
@@ -125,7 +126,7 @@ func visitChildren(repo *gitrepo.Repository, directory gitrepo.File, visit func(
 			return fmt.Errorf("tree %s: %w", directory.ID, parseError)
 		}
 		content = content[length:]
-		err = visit(gitrepo.NewChild(directory, entry))
+		err = visit(trees.NewChild(directory, entry))
 	}
 	return err
 }

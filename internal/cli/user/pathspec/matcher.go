@@ -8,6 +8,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -117,12 +118,12 @@ func areDistinctFiles(repo *gitrepo.Repository, firstPath, secondPath string) bo
 
 // ExpandSelector calls visit for each file in commit that a directory or glob
 // selector matches.
-func ExpandSelector(repo *gitrepo.Repository, commit oid.ID, selector Selector, visit func(gitrepo.File) error) error {
+func ExpandSelector(repo *gitrepo.Repository, commit oid.ID, selector Selector, visit func(trees.File) error) error {
 	if selector.Kind != KindGlob {
-		return repo.WalkFiles(commit, selector.Path, visit)
+		return repo.Trees.WalkFiles(commit, selector.Path, visit)
 	}
 	matcher := NewMatcher([]Selector{selector})
-	return repo.WalkFiles(commit, gitrepo.GetParent(selector.literalPrefix), func(file gitrepo.File) error {
+	return repo.Trees.WalkFiles(commit, gitrepo.GetParent(selector.literalPrefix), func(file trees.File) error {
 		if matcher.Match(file.Path) {
 			return visit(file)
 		}

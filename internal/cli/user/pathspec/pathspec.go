@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -179,7 +180,7 @@ func newAbsentSelector(existingPrefix, rest string) Selector {
 // findExisting looks in HEAD, which has the files outside a sparse checkout too,
 // then on disk, and then in olderCommits.
 func findExisting(repo *gitrepo.Repository, filePath string, olderCommits []oid.ID) (Selector, error) {
-	entry, err := repo.FindEntry(repo.Head, filePath)
+	entry, err := repo.Trees.LookUpEntry(repo.Head, filePath)
 	if err != nil || entry.Mode != 0 {
 		return newSelector(entry), err
 	}
@@ -187,14 +188,14 @@ func findExisting(repo *gitrepo.Repository, filePath string, olderCommits []oid.
 		return found, nil
 	}
 	for _, commit := range olderCommits {
-		if entry, err = repo.FindEntry(commit, filePath); err != nil || entry.Mode != 0 {
+		if entry, err = repo.Trees.LookUpEntry(commit, filePath); err != nil || entry.Mode != 0 {
 			return newSelector(entry), err
 		}
 	}
 	return Selector{}, nil
 }
 
-func newSelector(entry gitrepo.File) Selector {
+func newSelector(entry trees.File) Selector {
 	if entry.Mode == object.ModeTree {
 		return Selector{Path: entry.Path, Kind: KindDirectory}
 	}
@@ -205,7 +206,7 @@ func newSelector(entry gitrepo.File) Selector {
 // is not committed yet is recognized by its .git.
 func FindSubmodule(repo *gitrepo.Repository, filePath string) (string, error) {
 	for ; filePath != ""; filePath = gitrepo.GetParent(filePath) {
-		entry, err := repo.FindEntry(repo.Head, filePath)
+		entry, err := repo.Trees.LookUpEntry(repo.Head, filePath)
 		switch {
 		case entry.Mode == object.ModeGitlink:
 			return entry.Path, nil

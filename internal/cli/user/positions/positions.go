@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -21,7 +22,7 @@ import (
 type virtualCommit struct {
 	id      oid.ID
 	parents []oid.ID
-	files   []gitrepo.File
+	files   []trees.File
 }
 
 // PositionQuery asks the server where commits are in the chains of paths.
@@ -36,7 +37,7 @@ type PositionQuery struct {
 }
 
 // AddVirtualCommit appends a commit that has files on top of parents, which may be none.
-func (q *PositionQuery) AddVirtualCommit(files []gitrepo.File, parents ...oid.ID) {
+func (q *PositionQuery) AddVirtualCommit(files []trees.File, parents ...oid.ID) {
 	id := oid.ID{byte(len(q.virtualCommits) + 1)}
 	q.virtualCommits = append(q.virtualCommits, virtualCommit{id, parents, files})
 	q.Commits = append(q.Commits, id)
@@ -131,7 +132,7 @@ func EncodeDraft(draft snapshot.Draft) api.Draft {
 }
 
 // GetBlob treats a submodule as absent, as the server does.
-func GetBlob(file gitrepo.File) oid.ID {
+func GetBlob(file trees.File) oid.ID {
 	if !file.Mode.IsBlob() {
 		return oid.Zero
 	}
@@ -139,7 +140,7 @@ func GetBlob(file gitrepo.File) oid.ID {
 }
 
 // HasSameContent reports whether two files differ at most in spelling and the executable bit.
-func HasSameContent(left, right gitrepo.File) bool {
+func HasSameContent(left, right trees.File) bool {
 	return GetBlob(left) == GetBlob(right) && (left.Mode == object.ModeSymlink) == (right.Mode == object.ModeSymlink)
 }
 
@@ -149,5 +150,5 @@ func ContainsRevision(ctx context.Context, repo *gitrepo.Repository, commit oid.
 	if err != nil || commit.IsZero() {
 		return false, err
 	}
-	return repo.IsAncestor(ctx, ancestor, commit)
+	return repo.Ancestry.IsAncestor(ancestor, commit)
 }

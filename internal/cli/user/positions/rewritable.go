@@ -25,7 +25,7 @@ func ListRewritable(ctx context.Context, repo *gitrepo.Repository, server *conne
 	var candidates []oid.ID
 	parents := map[oid.ID][]oid.ID{}
 	for _, id := range unpushed {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}

@@ -34,7 +34,6 @@ func UpdatePlaceholderSetting(ctx context.Context, git gitcli.Runner, config git
 		}
 		// Git rewrites no unchanged file, so the placeholders of the partition remain. A bare repository has none.
 		if repo, err := gitrepo.Open(ctx, ""); err == nil {
-			defer repo.Close()
 			_ = ReportPlaceholders(ctx, repo, reporter) // Status repeats the notice.
 		}
 	}

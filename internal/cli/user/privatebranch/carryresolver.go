@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -31,7 +32,7 @@ func NewCarryResolver(ctx context.Context, repo *gitrepo.Repository, server *con
 			isResolved := pathspec.MatchFiles(merge.Resolved)
 			editedFiles = slices.DeleteFunc(editedFiles, func(file carry.File) bool { return !isResolved(file.Path) })
 		case merge.Theirs == newCarry && !merge.IsCherryPick:
-			if ownTree, err = repo.GetTreeID(merge.Ours); err != nil {
+			if ownTree, err = repo.Trees.GetRoot(merge.Ours); err != nil {
 				return resolution, err
 			}
 		default:
@@ -44,13 +45,13 @@ func NewCarryResolver(ctx context.Context, repo *gitrepo.Repository, server *con
 
 // replaceCarriedVersions returns tree with the version in ownTree of each of carriedFiles that tree has.
 func replaceCarriedVersions(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, carriedFiles []carry.File, ownTree oid.ID) (oid.ID, error) {
-	var replacements []gitrepo.File
+	var replacements []trees.File
 	for _, carried := range carriedFiles {
-		merged, err := repo.LookUpInTree(tree, carried.Path)
+		merged, err := repo.Trees.LookUpInTree(tree, carried.Path)
 		if err != nil {
 			return tree, err
 		}
-		own, err := repo.LookUpInTree(ownTree, carried.Path)
+		own, err := repo.Trees.LookUpInTree(ownTree, carried.Path)
 		if err != nil {
 			return tree, err
 		}
@@ -58,5 +59,5 @@ func replaceCarriedVersions(ctx context.Context, repo *gitrepo.Repository, tree 
 			replacements = append(replacements, own)
 		}
 	}
-	return repo.ReplaceFiles(ctx, tree, replacements)
+	return repo.Trees.ReplaceFiles(tree, replacements)
 }

@@ -81,7 +81,7 @@ func (m *Manager) DropRetractedCarries(ctx context.Context, locks []api.Lock) er
 		if !isCarried {
 			continue
 		}
-		head, err := m.repo.LookUpFile(m.repo.BaseRevision, file.Path)
+		head, err := m.repo.Trees.LookUpFile(m.repo.BaseRevision, file.Path)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,6 @@ func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 		// The commands of another worktree manage its branch.
 		worktree, err := m.repo.OpenWorktree(ctx, branch.Name)
 		if worktree != nil {
-			worktree.Close()
 			return nil
 		}
 		if err != nil {

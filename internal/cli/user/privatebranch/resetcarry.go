@@ -33,7 +33,7 @@ func (m *Manager) RecommitResetCarry(ctx context.Context) error {
 	}
 	isEdited, isReset := map[filekey.Key]bool{}, map[filekey.Key]bool{}
 	for index, file := range files {
-		committed, err := m.repo.LookUpFile(m.repo.Head, file.Path)
+		committed, err := m.repo.Trees.LookUpFile(m.repo.Head, file.Path)
 		if err != nil {
 			return err
 		}
@@ -100,8 +100,8 @@ func readLastCarry(ctx context.Context, repo *gitrepo.Repository) (*carry.Histor
 	if private.Tip.IsZero() || repo.GetOperationInProgress() != "" {
 		return nil, nil
 	}
-	if missing, err := repo.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
-		return nil, err
+	if !repo.Objects.Has(private.Tip) {
+		return nil, nil
 	}
 	history, err := carry.NewStore(repo).ReadHistory(ctx, private.Tip, private.Parent)
 	if err != nil {

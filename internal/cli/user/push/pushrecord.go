@@ -79,7 +79,6 @@ func RecordStockPush(ctx context.Context, remoteName string, report remote.PushR
 	if err != nil {
 		return // A bare repository cannot resend.
 	}
-	defer repo.Close()
 	if repo.Remote != remoteName {
 		return
 	}
@@ -117,7 +116,7 @@ func resolveAcceptedRef(ctx context.Context, repo *gitrepo.Repository, accepted 
 	if err != nil || accepted.OldTip.IsZero() || !update.IsBranch() {
 		return update, err
 	}
-	isFastForward, err := repo.IsAncestor(ctx, accepted.OldTip, update.NewTip)
+	isFastForward, err := repo.Ancestry.IsAncestor(accepted.OldTip, update.NewTip)
 	if isFastForward {
 		update.RemovedTip = oid.Zero
 	}

@@ -62,10 +62,10 @@ func findMissingPush(ctx context.Context, repo *gitrepo.Repository, store *local
 	if pushed.IsZero() || pushed == repo.Head || update.IsLost {
 		return oid.Zero, nil
 	}
-	if isOnServer, err := repo.IsAncestor(ctx, pushed, trackingTip); err != nil || !isOnServer {
+	if isOnServer, err := repo.Ancestry.IsAncestor(pushed, trackingTip); err != nil || !isOnServer {
 		return oid.Zero, err
 	}
-	if isInHead, err := repo.IsAncestor(ctx, pushed, repo.Head); err != nil || isInHead {
+	if isInHead, err := repo.Ancestry.IsAncestor(pushed, repo.Head); err != nil || isInHead {
 		return oid.Zero, err
 	}
 	return pushed, nil
@@ -84,7 +84,7 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 	if err != nil || job.Theirs.IsZero() {
 		return err
 	}
-	if isOnServer, err := repo.IsAncestor(ctx, pushed, job.Theirs); err != nil || !isOnServer {
+	if isOnServer, err := repo.Ancestry.IsAncestor(pushed, job.Theirs); err != nil || !isOnServer {
 		return err
 	}
 	if err := merger.BuildMerge(ctx, &job); err != nil || len(job.Plan.StalePaths) > 0 {
@@ -95,7 +95,7 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 	if err != nil || slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.IsUnpushableEdit() && needsLock(report.Path) }) {
 		return err
 	}
-	changedPaths, err := repo.ListDifferentPaths(ctx, repo.Head, job.Merged)
+	changedPaths, err := repo.Trees.ListDifferentPaths(repo.Head, job.Merged)
 	if err != nil || slices.ContainsFunc(changedPaths, uncommitted.HasPath) {
 		return err
 	}
@@ -124,7 +124,7 @@ func FindRebaseRemedy(ctx context.Context, repo *gitrepo.Repository, store *loca
 	if command, err = branches.BuildAbortCommand(ctx, repo); err != nil {
 		return oid.Zero, nil, err
 	}
-	if isMerged, err := repo.IsAncestor(ctx, onto, originalHead); err != nil || isMerged {
+	if isMerged, err := repo.Ancestry.IsAncestor(onto, originalHead); err != nil || isMerged {
 		return pushed, command, err
 	}
 	source, err := repo.FindBranchOf(ctx, onto, chain.RescuePrefix, chain.ReservedRescuePrefix)

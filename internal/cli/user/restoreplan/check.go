@@ -9,7 +9,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/cli/user/connection"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -76,7 +76,7 @@ func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restore.As
 		return connected, err
 	}
 	for _, filePath := range append(connected, asset.Route.Paths...) {
-		versions, err := repo.LookUpVersions(filePath, r.InitialHead, repo.Head)
+		versions, err := repo.Trees.LookUpVersions(filePath, r.InitialHead, repo.Head)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (r VersionReader) listForeignDestinations(ctx context.Context, asset restor
 	}
 	laterPaths, err := r.listMovedPaths(ctx, r.Scope, destinations, getDestinations)
 	destinations = slices.DeleteFunc(append(destinations, laterPaths...), func(filePath string) bool {
-		file, lookupError := r.Sources.repo.LookUpFile(r.Revision, filePath)
+		file, lookupError := r.Sources.repo.Trees.LookUpFile(r.Revision, filePath)
 		err = cmp.Or(err, lookupError)
 		return snapshot.HasAsset(ctx, r.Sources.repo, file)
 	})
@@ -203,7 +203,7 @@ func (r VersionReader) listCommittedDestinations(
 	if err != nil || len(destinations) == 0 || origin.IsBaseUnknown {
 		return destinations, err
 	}
-	current, err := repo.LookUpFile(repo.Head, filePath)
+	current, err := repo.Trees.LookUpFile(repo.Head, filePath)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +212,7 @@ func (r VersionReader) listCommittedDestinations(
 	if isAccounted && snapshot.HasAsset(ctx, repo, current) {
 		later = repo.SharedBase
 	}
-	if isUnrelated, err := repo.IsAncestor(ctx, lastChange, later); err != nil || isUnrelated {
+	if isUnrelated, err := repo.Ancestry.IsAncestor(lastChange, later); err != nil || isUnrelated {
 		return nil, err
 	}
 	return destinations, nil
@@ -229,15 +229,15 @@ func (r VersionReader) listNamesakes(ctx context.Context, filePath string) ([]st
 }
 
 // hasVersion reports whether HEAD has the content of version at filePath.
-func (r VersionReader) hasVersion(filePath string, version gitrepo.File) (bool, error) {
-	file, err := r.Sources.repo.LookUpFile(r.Sources.repo.Head, filePath)
+func (r VersionReader) hasVersion(filePath string, version trees.File) (bool, error) {
+	file, err := r.Sources.repo.Trees.LookUpFile(r.Sources.repo.Head, filePath)
 	return file.ID == version.ID, err
 }
 
 // isOccupied reports whether the head of filePath is an asset, or HEAD has one there that no sync will replace.
 func (r VersionReader) isOccupied(ctx context.Context, filePath string, isLocked bool) (bool, error) {
 	repo := r.Sources.repo
-	versions, err := repo.LookUpVersions(filePath, repo.Head, repo.SharedBase)
+	versions, err := repo.Trees.LookUpVersions(filePath, repo.Head, repo.SharedBase)
 	if err != nil {
 		return false, err
 	}
@@ -257,7 +257,7 @@ func (r VersionReader) isOccupied(ctx context.Context, filePath string, isLocked
 func (r VersionReader) listGUIDOwners(ctx context.Context, asset restore.Asset) (owners []string, _ error) {
 	repo := r.Sources.repo
 	for _, sidecar := range asset.Sidecars {
-		current, err := repo.LookUpFile(repo.Head, sidecar.Path)
+		current, err := repo.Trees.LookUpFile(repo.Head, sidecar.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -265,14 +265,14 @@ func (r VersionReader) listGUIDOwners(ctx context.Context, asset restore.Asset) 
 		if guid == "" || guid == snapshot.ReadGUID(ctx, repo, current) {
 			continue
 		}
-		atOrigin, err := repo.LookUpFile(repo.Head, sidecar.Version.Path)
+		atOrigin, err := repo.Trees.LookUpFile(repo.Head, sidecar.Version.Path)
 		if err != nil {
 			return nil, err
 		}
 		if snapshot.ReadGUID(ctx, repo, atOrigin) == guid {
 			owners = append(owners, filekey.GetGroupPath(atOrigin.Path))
 		}
-		differences, err := repo.Diff(ctx, r.Revision, repo.Head)
+		differences, err := repo.Trees.Diff(r.Revision, repo.Head)
 		if err != nil {
 			return nil, err
 		}

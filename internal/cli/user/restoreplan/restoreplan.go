@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -105,8 +106,8 @@ func (r VersionReader) addMoveSources(ctx context.Context, plan restore.Plan, na
 
 // findMoveSource returns the file of the revision at sourcePath, and whether writing it removes the asset of the head.
 // If the head is a delete, only a carry would remove the file, and an unlock drops that carry.
-func (r VersionReader) findMoveSource(ctx context.Context, sourcePath string) (_ gitrepo.File, isMovable bool, _ error) {
-	version, err := r.Sources.repo.LookUpFile(r.Revision, sourcePath)
+func (r VersionReader) findMoveSource(ctx context.Context, sourcePath string) (_ trees.File, isMovable bool, _ error) {
+	version, err := r.Sources.repo.Trees.LookUpFile(r.Revision, sourcePath)
 	if err != nil || snapshot.HasAsset(ctx, r.Sources.repo, version) {
 		return version, false, err
 	}
@@ -114,7 +115,7 @@ func (r VersionReader) findMoveSource(ctx context.Context, sourcePath string) (_
 	return version, err == nil && links[len(links)-1].Content != "", err
 }
 
-func (r VersionReader) planAsset(ctx context.Context, version gitrepo.File, destination string) (asset restore.Asset, err error) {
+func (r VersionReader) planAsset(ctx context.Context, version trees.File, destination string) (asset restore.Asset, err error) {
 	repo := r.Sources.repo
 	asset.Version = version
 	if asset.Origin, err = r.findOrigin(ctx, version); err != nil {
@@ -141,12 +142,12 @@ func (r VersionReader) planAsset(ctx context.Context, version gitrepo.File, dest
 
 // refuseMergeable judges the version, and the file that it replaces. An absent file has no content to judge.
 func (r VersionReader) refuseMergeable(ctx context.Context, file restore.Write) error {
-	current, err := r.Sources.repo.LookUpFile(r.Sources.repo.Head, file.Path)
+	current, err := r.Sources.repo.Trees.LookUpFile(r.Sources.repo.Head, file.Path)
 	if err != nil {
 		return err
 	}
 	commits := []oid.ID{r.Revision, r.Sources.repo.Head}
-	for index, version := range []gitrepo.File{file.Version, current} {
+	for index, version := range []trees.File{file.Version, current} {
 		// A version that is unmergeable at its own path makes that path unmergeable.
 		if version.IsAbsent() || index == 1 && version.Path == file.Version.Path && !file.Version.IsAbsent() {
 			continue
@@ -171,7 +172,7 @@ func (r VersionReader) addReplacedEdits(ctx context.Context, file *restore.Write
 		return err
 	}
 	file.Replaced = file.ListReplacedLinks(links[len(links)-1], origin)
-	versions, err := repo.LookUpVersions(file.Path, repo.Head, repo.SharedBase)
+	versions, err := repo.Trees.LookUpVersions(file.Path, repo.Head, repo.SharedBase)
 	if err != nil || versions[0].ID == versions[1].ID || versions[0].IsAbsent() || origin.IsAncestor[versions[0].ID] {
 		return err
 	}
@@ -183,13 +184,13 @@ func (r VersionReader) addReplacedEdits(ctx context.Context, file *restore.Write
 // planSidecars gives asset the sidecars that its version has. If that has none, the path keeps its own.
 func (r VersionReader) planSidecars(ctx context.Context, asset restore.Asset) (planned []restore.Write, _ error) {
 	repo := r.Sources.repo
-	current, err := repo.ListSidecars(repo.Head, asset.Path)
+	current, err := repo.Trees.ListSidecars(repo.Head, asset.Path)
 	if err != nil {
 		return nil, err
 	}
 	if asset.Version.IsAbsent() {
-		return sliceutil.MapSlice(current, func(file gitrepo.File) restore.Write {
-			return restore.Write{Version: gitrepo.File{Path: file.Path}, Path: file.Path}
+		return sliceutil.MapSlice(current, func(file trees.File) restore.Write {
+			return restore.Write{Version: trees.File{Path: file.Path}, Path: file.Path}
 		}), nil
 	}
 	sidecars, isInRevision, err := r.findSidecars(ctx, asset, len(current) > 0)
@@ -224,9 +225,9 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restore.Asset) (p
 // sidecars, or none, so they then come from the commit that the version is from. hasSidecars describes asset.path.
 func (r VersionReader) findSidecars(
 	ctx context.Context, asset restore.Asset, hasSidecars bool,
-) (_ []gitrepo.File, isInRevision bool, _ error) {
+) (_ []trees.File, isInRevision bool, _ error) {
 	repo := r.Sources.repo
-	sidecars, err := repo.ListSidecars(r.Revision, asset.Version.Path)
+	sidecars, err := repo.Trees.ListSidecars(r.Revision, asset.Version.Path)
 	if err != nil {
 		return nil, false, err
 	}
@@ -237,14 +238,14 @@ func (r VersionReader) findSidecars(
 	if isSaved, err := r.isChangedWith(ctx, asset.Version, sidecars); err != nil || isSaved {
 		return sidecars, true, err
 	}
-	if earlier, err := repo.ListSidecars(asset.Origin.Commit, asset.Origin.File.Path); err != nil || isMissing && len(earlier) > 0 {
+	if earlier, err := repo.Trees.ListSidecars(asset.Origin.Commit, asset.Origin.File.Path); err != nil || isMissing && len(earlier) > 0 {
 		return earlier, false, err
 	}
 	commit, err := r.findEarlierCommit(ctx, asset, isMissing)
 	if err != nil || commit.IsZero() {
 		return sidecars, true, err
 	}
-	earlier, err := repo.ListSidecars(commit, asset.Version.Path)
+	earlier, err := repo.Trees.ListSidecars(commit, asset.Version.Path)
 	if len(earlier) == 0 {
 		return sidecars, true, err
 	}
@@ -252,7 +253,7 @@ func (r VersionReader) findSidecars(
 }
 
 // isChangedWith reports whether the revision has any of sidecars from the commit from which it has version.
-func (r VersionReader) isChangedWith(ctx context.Context, version gitrepo.File, sidecars []gitrepo.File) (bool, error) {
+func (r VersionReader) isChangedWith(ctx context.Context, version trees.File, sidecars []trees.File) (bool, error) {
 	versionChange, err := history.FindLastChange(ctx, r.Sources.repo, r.Revision, version.Path)
 	for index := 0; err == nil && index < len(sidecars); index++ {
 		var sidecarChange oid.ID
@@ -277,7 +278,7 @@ func (r VersionReader) findEarlierCommit(ctx context.Context, asset restore.Asse
 		if err != nil {
 			return oid.Zero, err
 		}
-		if stashed, err := r.Sources.repo.LookUpFile(stash, asset.Version.Path); err != nil || stashed.ID == asset.Version.ID {
+		if stashed, err := r.Sources.repo.Trees.LookUpFile(stash, asset.Version.Path); err != nil || stashed.ID == asset.Version.ID {
 			return stash, err
 		}
 		index = slices.IndexFunc(links, func(link api.Link) bool { return acceptsAnyLink && link.Content != "" })
@@ -295,7 +296,7 @@ func (r VersionReader) isGUIDInUse(ctx context.Context, sidecar restore.Write) (
 	repo := r.Sources.repo
 	var guids []string
 	for _, filePath := range []string{sidecar.Version.Path, sidecar.Path} {
-		file, err := repo.LookUpFile(repo.Head, filePath)
+		file, err := repo.Trees.LookUpFile(repo.Head, filePath)
 		if err != nil {
 			return false, err
 		}
@@ -323,7 +324,7 @@ func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restore.
 		if err != nil {
 			return err
 		}
-		commit, err := repo.ReadCommit(lastChange)
+		commit, err := repo.Objects.ReadCommit(lastChange)
 		if err != nil || len(commit.Parents) == 0 {
 			return err
 		}
@@ -368,9 +369,9 @@ func (r VersionReader) PlanRestore(
 }
 
 // PrepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
-func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan restore.Plan) ([]gitrepo.File, snapshot.Inventory, error) {
-	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restore.Write) gitrepo.File {
-		return gitrepo.File{Path: file.Path, Mode: file.Version.Mode, ID: file.Version.ID}
+func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan restore.Plan) ([]trees.File, snapshot.Inventory, error) {
+	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restore.Write) trees.File {
+		return trees.File{Path: file.Path, Mode: file.Version.Mode, ID: file.Version.ID}
 	}))
 	if err != nil {
 		return nil, snapshot.Inventory{}, err
@@ -380,12 +381,12 @@ func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan re
 }
 
 // readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
-func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) (snapshot.Inventory, error) {
+func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files []trees.File) (snapshot.Inventory, error) {
 	changes := changeset.LocalFiles{}
 	if err := changes.AddUncommitted(ctx, repo); err != nil {
 		return snapshot.Inventory{}, err
 	}
-	inventory, err := snapshot.ReadInventory(ctx, repo, sliceutil.MapSlice(files, func(file gitrepo.File) string { return file.Path }), false)
+	inventory, err := snapshot.ReadInventory(ctx, repo, sliceutil.MapSlice(files, func(file trees.File) string { return file.Path }), false)
 	var blocked checkout.BlockedError
 	for index, local := range inventory.Files {
 		if restore.LosesLocalChange(local, files[index].ID, changes.HasPath(local.Working.Path)) {

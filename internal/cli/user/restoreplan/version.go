@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/positions"
@@ -49,10 +49,10 @@ func (r VersionReader) followMoves(ctx context.Context, origin restore.Origin) (
 }
 
 // findVersion returns the file that the revision has of the asset at filePath, which may be its earlier or its later path.
-func (r VersionReader) findVersion(ctx context.Context, filePath string) (gitrepo.File, error) {
+func (r VersionReader) findVersion(ctx context.Context, filePath string) (trees.File, error) {
 	candidates := []string{filePath}
 	for stepCount := 0; len(candidates) == 1 && stepCount < restore.MaxTracedSteps; stepCount++ {
-		version, err := r.Sources.repo.LookUpFile(r.Revision, candidates[0])
+		version, err := r.Sources.repo.Trees.LookUpFile(r.Revision, candidates[0])
 		if err != nil || snapshot.HasAsset(ctx, r.Sources.repo, version) {
 			return version, err
 		}
@@ -71,9 +71,9 @@ func (r VersionReader) findVersion(ctx context.Context, filePath string) (gitrep
 		}
 	}
 	if len(candidates) > 1 {
-		return gitrepo.File{}, r.refuseAmbiguousVersion(filePath, candidates)
+		return trees.File{}, r.refuseAmbiguousVersion(filePath, candidates)
 	}
-	return gitrepo.File{}, advice.Refuse(refusal.CodeUsage,
+	return trees.File{}, advice.Refuse(refusal.CodeUsage,
 		"Revision "+r.Revision.String()+" has no version of "+explain.FormatName(filePath)+".",
 		advice.NewRemedy("List its versions", advice.Run("git causal log", filePath)))
 }
@@ -121,7 +121,7 @@ func (r VersionReader) findPosition(ctx context.Context, commit oid.ID, filePath
 }
 
 // findOrigin steps back from version through unpushed, retracted and rescued commits.
-func (r VersionReader) findOrigin(ctx context.Context, version gitrepo.File) (restore.Origin, error) {
+func (r VersionReader) findOrigin(ctx context.Context, version trees.File) (restore.Origin, error) {
 	origin := restore.Origin{Commit: r.Revision, File: version, Index: api.OffChain, IsAncestor: map[oid.ID]bool{}}
 	for stepCount := range restore.MaxTracedSteps {
 		origin.IsAncestor[origin.File.ID] = true
@@ -150,7 +150,7 @@ func (r VersionReader) findOrigin(ctx context.Context, version gitrepo.File) (re
 // precedesChain reports whether link 0 of the file of origin descends from its commit.
 func (r VersionReader) precedesChain(ctx context.Context, origin restore.Origin) (bool, error) {
 	repo := r.Sources.repo
-	if isShared, err := repo.IsAncestor(ctx, origin.Commit, repo.SharedBase); err != nil || !isShared {
+	if isShared, err := repo.Ancestry.IsAncestor(origin.Commit, repo.SharedBase); err != nil || !isShared {
 		return false, err
 	}
 	links, err := r.ListLinks(ctx, origin.File.Path)
@@ -161,7 +161,7 @@ func (r VersionReader) precedesChain(ctx context.Context, origin restore.Origin)
 	if err != nil {
 		return false, err
 	}
-	return repo.IsAncestor(ctx, origin.Commit, revisions[links[0].Revision])
+	return repo.Ancestry.IsAncestor(origin.Commit, revisions[links[0].Revision])
 }
 
 // stepBack moves origin to the parent of the last change of its file, unless that change has no known base.
@@ -171,7 +171,7 @@ func (r VersionReader) stepBack(ctx context.Context, origin *restore.Origin) (ha
 	if err != nil || lastChange.IsZero() {
 		return false, err
 	}
-	commit, err := repo.ReadCommit(lastChange)
+	commit, err := repo.Objects.ReadCommit(lastChange)
 	if err != nil || len(commit.Parents) == 0 {
 		return false, err
 	}
@@ -195,7 +195,7 @@ func (r VersionReader) stepBack(ctx context.Context, origin *restore.Origin) (ha
 		return false, nil
 	}
 	origin.Commit = commit.Parents[0]
-	origin.File, err = repo.LookUpFile(origin.Commit, append(sources, origin.File.Path)[0])
+	origin.File, err = repo.Trees.LookUpFile(origin.Commit, append(sources, origin.File.Path)[0])
 	return true, err
 }
 
@@ -212,7 +212,7 @@ func (r VersionReader) ListLinks(ctx context.Context, filePath string) ([]api.Li
 		return nil, err
 	}
 	if repo := r.Sources.repo; chain.Base == nil {
-		file, err := repo.LookUpFile(repo.SharedBase, filePath)
+		file, err := repo.Trees.LookUpFile(repo.SharedBase, filePath)
 		return []api.Link{{
 			Revision: connection.FormatID(repo.SharedBase), Branch: repo.Branch,
 			Path: file.Path, Content: connection.FormatID(file.ID), IsBase: true,
@@ -227,7 +227,7 @@ const ConflictRescueSubject = "Save versions from an unfinished operation"
 // FindCurrentPath returns the path to which a sync has moved the asset of version, a file of r.revision.
 // differences are those from r.revision to HEAD.
 func (r VersionReader) FindCurrentPath(
-	ctx context.Context, version gitrepo.File, differences []gitrepo.Difference,
+	ctx context.Context, version trees.File, differences []trees.Difference,
 ) (string, error) {
 	links, err := r.ListLinks(ctx, version.Path)
 	if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Move != nil || link.Void }) {
@@ -252,7 +252,7 @@ func (r VersionReader) FindCurrentPath(
 		candidates = append(candidates, connected...)
 	}
 	for _, candidate := range candidates {
-		if slices.ContainsFunc(differences, func(change gitrepo.Difference) bool {
+		if slices.ContainsFunc(differences, func(change trees.Difference) bool {
 			return change.New.Path == candidate && snapshot.HasAsset(ctx, r.Sources.repo, change.New)
 		}) {
 			return candidate, nil

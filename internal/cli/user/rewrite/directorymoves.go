@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -27,7 +28,7 @@ const probeName = "git-causal-rename-probe"
 
 // ListRelocations returns the conflicts of merge.directoryRenames=conflict, Git's default, in a merge of ours and theirs.
 func ListRelocations(ctx context.Context, repo *gitrepo.Repository, ours, theirs oid.ID) (relocations []Relocation, _ error) {
-	base, err := repo.FindMergeBase(ctx, ours, theirs)
+	base, err := repo.Ancestry.FindMergeBase(ours, theirs)
 	if err != nil || base.IsZero() || base == ours || base == theirs {
 		return nil, err
 	}
@@ -57,7 +58,7 @@ func ListRelocations(ctx context.Context, repo *gitrepo.Repository, ours, theirs
 
 // groupAddedPaths returns the files that adder has added since base, by their nearest directory that base has, if remover lacks that.
 func groupAddedPaths(ctx context.Context, repo *gitrepo.Repository, base, adder, remover oid.ID) (map[string][]string, error) {
-	differences, err := repo.Diff(ctx, base, adder)
+	differences, err := repo.Trees.Diff(base, adder)
 	if err != nil {
 		return nil, err
 	}
@@ -82,12 +83,12 @@ func groupAddedPaths(ctx context.Context, repo *gitrepo.Repository, base, adder,
 
 // hasDirectory reports whether commit has directory in exactly that spelling.
 func hasDirectory(repo *gitrepo.Repository, commit oid.ID, directory string) (bool, error) {
-	root, err := repo.GetTreeID(commit)
+	root, err := repo.Trees.GetRoot(commit)
 	if err != nil {
 		return false, err
 	}
-	entries, err := repo.FindEntries(root, directory)
-	return slices.ContainsFunc(entries, func(entry gitrepo.File) bool { return entry.Mode == object.ModeTree && entry.Path == directory }), err
+	entries, err := repo.Trees.FindEntries(root, directory)
+	return slices.ContainsFunc(entries, func(entry trees.File) bool { return entry.Mode == object.ModeTree && entry.Path == directory }), err
 }
 
 // findRenamedDirectories maps those of directories that Git finds renamed by remover to their new paths, or to "" if there
@@ -97,20 +98,20 @@ func findRenamedDirectories(ctx context.Context, repo *gitrepo.Repository, base,
 	if len(directories) == 0 {
 		return nil, nil
 	}
-	commit, readError := repo.ReadCommit(base)
-	blobs, writeError := repo.WriteObjects(ctx, object.TypeBlob, []byte(probeName))
+	commit, readError := repo.Objects.ReadCommit(base)
+	blobs, writeError := repo.Objects.Write(object.TypeBlob, []byte(probeName))
 	if err := cmp.Or(readError, writeError); err != nil {
 		return nil, err
 	}
-	probes := make([]gitrepo.File, len(directories))
+	probes := make([]trees.File, len(directories))
 	for index, directory := range directories {
-		probes[index] = gitrepo.File{Path: path.Join(directory, probeName), Mode: object.ModeFile, ID: blobs[0]}
+		probes[index] = trees.File{Path: path.Join(directory, probeName), Mode: object.ModeFile, ID: blobs[0]}
 	}
-	tree, err := repo.ReplaceFiles(ctx, commit.Tree, probes)
+	tree, err := repo.Trees.ReplaceFiles(commit.Tree, probes)
 	if err != nil {
 		return nil, err
 	}
-	adder, err := repo.CopyUnsigned(ctx, commit, tree, base)
+	adder, err := repo.GetCommitWriter().CopyUnsigned(commit, tree, base)
 	if err != nil {
 		return nil, err
 	}

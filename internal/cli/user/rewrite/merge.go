@@ -13,6 +13,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -90,7 +91,7 @@ func MergeCommits(ctx context.Context, repo *gitrepo.Repository, ours, theirs oi
 		merge.Conflicts = append(merge.Conflicts, path)
 	}
 	merge.Conflicts = slices.Compact(merge.Conflicts)
-	if merge.Base, err = repo.FindMergeBase(ctx, ours, theirs); err != nil {
+	if merge.Base, err = repo.Ancestry.FindMergeBase(ours, theirs); err != nil {
 		return merge, err
 	}
 	err = removeDisplacedFiles(ctx, repo, &merge)
@@ -99,17 +100,17 @@ func MergeCommits(ctx context.Context, repo *gitrepo.Repository, ours, theirs oi
 
 // PickCommit applies the change of commit, which has a parent, to onto without changing the working tree.
 func PickCommit(ctx context.Context, repo *gitrepo.Repository, onto, commit oid.ID) (Merge, error) {
-	original, err := repo.ReadCommit(commit)
+	original, err := repo.Objects.ReadCommit(commit)
 	if err != nil {
 		return Merge{}, err
 	}
-	ontoTree, err := repo.GetTreeID(onto)
+	ontoTree, err := repo.Trees.GetRoot(onto)
 	if err != nil {
 		return Merge{}, err
 	}
 	// A sibling of the commit makes its parent the merge base, which "git
 	// merge-tree" has no option for before Git 2.40.
-	sibling, err := repo.CopyUnsigned(ctx, original, ontoTree, original.Parents[0])
+	sibling, err := repo.GetCommitWriter().CopyUnsigned(original, ontoTree, original.Parents[0])
 	if err != nil {
 		return Merge{}, err
 	}
@@ -122,16 +123,16 @@ func PickCommit(ctx context.Context, repo *gitrepo.Repository, onto, commit oid.
 // removeDisplacedFiles undoes Git's renaming of a file to "PATH~COMMIT" where it meets a
 // directory or a symbolic link, and reports the conflict at PATH instead.
 func removeDisplacedFiles(ctx context.Context, repo *gitrepo.Repository, merge *Merge) (err error) {
-	var displaced []gitrepo.File
+	var displaced []trees.File
 	for index, path := range merge.Conflicts {
 		for _, side := range []oid.ID{merge.Ours, merge.Theirs} {
 			if original, isDisplaced := strings.CutSuffix(path, "~"+side.String()); isDisplaced {
-				merge.Conflicts[index], displaced = original, append(displaced, gitrepo.File{Path: path})
+				merge.Conflicts[index], displaced = original, append(displaced, trees.File{Path: path})
 			}
 		}
 	}
 	merge.Conflicts = slices.Compact(slices.Sorted(slices.Values(merge.Conflicts)))
-	merge.Tree, err = repo.ReplaceFiles(ctx, merge.Tree, displaced)
+	merge.Tree, err = repo.Trees.ReplaceFiles(merge.Tree, displaced)
 	return err
 }
 
@@ -165,7 +166,7 @@ func Integrate(
 	ctx context.Context, repo *gitrepo.Repository, local, target oid.ID,
 	listRewritable func(ctx context.Context, tip oid.ID) ([]oid.ID, error), resolve Resolver,
 ) (oid.ID, error) {
-	base, err := repo.FindMergeBase(ctx, local, target)
+	base, err := repo.Ancestry.FindMergeBase(local, target)
 	switch {
 	case err != nil:
 		return oid.Zero, err
@@ -228,13 +229,13 @@ func AddLocalAttribute(repo *gitrepo.Repository, line string) error {
 // CommitSubmitMerge stores resolution, the result of merge, in the form of the server's merge of a submit: the parents
 // are the branch's tip merge.Theirs and the submitted commit merge.Ours, which gives the author and the subject.
 func CommitSubmitMerge(ctx context.Context, repo *gitrepo.Repository, merge Merge, resolution Resolution) (oid.ID, error) {
-	submitted, err := repo.ReadCommit(merge.Ours)
+	submitted, err := repo.Objects.ReadCommit(merge.Ours)
 	if err != nil {
 		return oid.Zero, err
 	}
 	template := *submitted
 	template.Message = gitrepo.AddCarryTrailers(submitted.GetSubject()+"\n", resolution.CarriedRevisions)
-	return repo.CopyCommit(ctx, &template, resolution.Tree, merge.Theirs, merge.Ours)
+	return repo.GetCommitWriter().Copy(ctx, &template, resolution.Tree, merge.Theirs, merge.Ours)
 }
 
 // CommitResolution stores resolution, the result of merge. It returns merge.Ours for a squash that adds nothing to it.
@@ -249,5 +250,5 @@ func CommitResolution(
 			return ours, err
 		}
 	}
-	return repo.CreateCommit(ctx, resolution.Tree, gitrepo.AddCarryTrailers(message, resolution.CarriedRevisions), parents...)
+	return repo.GetCommitWriter().Create(ctx, resolution.Tree, gitrepo.AddCarryTrailers(message, resolution.CarriedRevisions), parents...)
 }

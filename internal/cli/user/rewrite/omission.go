@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/oid"
@@ -26,7 +27,7 @@ func PlanOmission(ctx context.Context, repo *gitrepo.Repository, tip, onto oid.I
 		if !isUnpushed[id] && !isOmitted[id] {
 			continue
 		}
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return rewriting, err
 		}
@@ -42,9 +43,9 @@ func PlanOmission(ctx context.Context, repo *gitrepo.Repository, tip, onto oid.I
 // ListDependentPaths returns the paths that a copied commit of rewriting changes after an omitted one, unless
 // rewriting.Onto has the omitted version. A three-way merge would drop a revert of that version without a conflict.
 func ListDependentPaths(ctx context.Context, repo *gitrepo.Repository, rewriting Rewriting) ([]string, error) {
-	omittedVersions, isDependent := map[string]gitrepo.File{}, map[string]bool{}
+	omittedVersions, isDependent := map[string]trees.File{}, map[string]bool{}
 	for _, id := range rewriting.Commits {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +63,7 @@ func ListDependentPaths(ctx context.Context, repo *gitrepo.Repository, rewriting
 			if !isOmitted || (len(commit.Parents) > 1 && difference.New == omitted) {
 				continue
 			}
-			current, err := repo.LookUpFile(rewriting.Onto, path)
+			current, err := repo.Trees.LookUpFile(rewriting.Onto, path)
 			if err != nil {
 				return nil, err
 			}

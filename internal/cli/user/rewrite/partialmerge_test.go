@@ -67,7 +67,6 @@ func TestMergeWithTwoBasesInPartialCloneFindsTheVirtualBaseBlob(t *testing.T) {
 	runGit("-C", directory, "show", "origin/root", "origin/left", "origin/right") // Fetches their blobs.
 	repo, err := gitrepo.Open(t.Context(), directory)
 	require.NoError(t, err)
-	defer repo.Close()
 
 	merge, err := MergeCommits(t.Context(), repo, ours, theirs)
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -30,7 +31,7 @@ func findRenames(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID
 // ListCollidingVersions returns, by path, the versions that a stopped rebase or cherry-pick has for the add/add conflicts
 // that isSelected accepts, and for the files that HEAD has renamed to those paths. If one side has renamed a file to
 // such a path, Git stores the merge of that file in the side's stage, and the index may lack the picked version.
-func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSelected func(path string) bool) (map[string]gitrepo.File, error) {
+func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSelected func(path string) bool) (map[string]trees.File, error) {
 	picked := repo.GetIncomingCommit()
 	if picked.IsZero() || !repo.GetMergeHead().IsZero() {
 		return nil, nil
@@ -40,11 +41,11 @@ func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSele
 	if err := cmp.Or(unmergedError, err); err != nil {
 		return nil, err
 	}
-	versions, isInOursStage := map[string]gitrepo.File{}, map[oid.ID]bool{}
-	var sources []gitrepo.File
+	versions, isInOursStage := map[string]trees.File{}, map[oid.ID]bool{}
+	var sources []trees.File
 	for _, difference := range differences {
 		file := difference.New
-		committed, err := repo.LookUpFile(repo.Head, file.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, file.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -59,7 +60,7 @@ func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSele
 	if len(versions) == 0 || len(sources) == 0 {
 		return versions, nil
 	}
-	commit, err := repo.ReadCommit(picked)
+	commit, err := repo.Objects.ReadCommit(picked)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSele
 
 // ListLostEdits returns the edited version of each of renamedPaths, whose edit Git has applied
 // to another path of merge, if replacements may undo that.
-func ListLostEdits(ctx context.Context, repo *gitrepo.Repository, merge Merge, renamedPaths []string, replacements []gitrepo.File) ([]gitrepo.File, error) {
+func ListLostEdits(ctx context.Context, repo *gitrepo.Repository, merge Merge, renamedPaths []string, replacements []trees.File) ([]trees.File, error) {
 	if len(renamedPaths) == 0 {
 		return nil, nil
 	}
@@ -90,9 +91,9 @@ func ListLostEdits(ctx context.Context, repo *gitrepo.Repository, merge Merge, r
 	}
 	isReplaced := pathspec.MatchFiles(replacedPaths)
 	destinationsBySide := map[oid.ID]map[string]string{}
-	var lostEdits []gitrepo.File
+	var lostEdits []trees.File
 	for _, path := range renamedPaths {
-		versions, err := repo.LookUpVersions(path, merge.Ours, merge.Theirs)
+		versions, err := repo.Trees.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
 			return nil, err
 		}
@@ -120,12 +121,12 @@ func ListLostEdits(ctx context.Context, repo *gitrepo.Repository, merge Merge, r
 }
 
 // containsEdit reports whether Git's result at destination has the change that gave edited, or has changed in the merge.
-func containsEdit(ctx context.Context, repo *gitrepo.Repository, merge Merge, destination string, edited gitrepo.File) (bool, error) {
+func containsEdit(ctx context.Context, repo *gitrepo.Repository, merge Merge, destination string, edited trees.File) (bool, error) {
 	if hasChanged, err := hasReceivedEdit(repo, merge, destination); err != nil || hasChanged {
 		return hasChanged, err
 	}
-	base, baseError := repo.LookUpFile(merge.Base, edited.Path)
-	result, resultError := repo.LookUpInTree(merge.Tree, destination)
+	base, baseError := repo.Trees.LookUpFile(merge.Base, edited.Path)
+	result, resultError := repo.Trees.LookUpInTree(merge.Tree, destination)
 	if err := cmp.Or(baseError, resultError); err != nil {
 		return false, err
 	}
@@ -135,17 +136,17 @@ func containsEdit(ctx context.Context, repo *gitrepo.Repository, merge Merge, de
 
 // hasReceivedEdit reports whether path can be the destination of a rename to which Git has applied the other side's edit.
 func hasReceivedEdit(repo *gitrepo.Repository, merge Merge, path string) (bool, error) {
-	versions, err := repo.LookUpVersions(path, merge.Base, merge.Ours, merge.Theirs)
+	versions, err := repo.Trees.LookUpVersions(path, merge.Base, merge.Ours, merge.Theirs)
 	if err != nil || !versions[0].IsAbsent() {
 		return false, err
 	}
-	result, err := repo.LookUpInTree(merge.Tree, path)
+	result, err := repo.Trees.LookUpInTree(merge.Tree, path)
 	return !result.IsAbsent() && (!slices.Contains(versions[1:], result) || slices.Contains(merge.Conflicts, path)), err
 }
 
 // ListLostDeletes returns the mergeable files that a cherry-pick or a submit deletes, and that the other side has renamed to an
 // unmergeable path among replacements. Git reports that conflict only at the new path, which the plan keeps.
-func ListLostDeletes(ctx context.Context, repo *gitrepo.Repository, merge Merge, replacements []gitrepo.File) ([]string, error) {
+func ListLostDeletes(ctx context.Context, repo *gitrepo.Repository, merge Merge, replacements []trees.File) ([]string, error) {
 	if (!merge.IsCherryPick && !merge.IsSubmit) || len(merge.Stages) == 0 {
 		return nil, nil
 	}
@@ -153,7 +154,7 @@ func ListLostDeletes(ctx context.Context, repo *gitrepo.Repository, merge Merge,
 	if merge.IsSubmit {
 		deletingSide = merge.Ours
 	}
-	isReplaced := pathspec.MatchFiles(snapshot.ListFilePaths(slices.DeleteFunc(slices.Clone(replacements), gitrepo.File.IsAbsent)))
+	isReplaced := pathspec.MatchFiles(snapshot.ListFilePaths(slices.DeleteFunc(slices.Clone(replacements), trees.File.IsAbsent)))
 	destinationsByBlob := map[string]string{}
 	for _, record := range merge.Stages {
 		entry, path, _ := strings.Cut(record, "\t")
@@ -161,7 +162,7 @@ func ListLostDeletes(ctx context.Context, repo *gitrepo.Repository, merge Merge,
 			destinationsByBlob[fields[1]] = path
 		}
 	}
-	differences, err := repo.Diff(ctx, merge.Base, deletingSide)
+	differences, err := repo.Trees.Diff(merge.Base, deletingSide)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/object"
@@ -70,7 +71,7 @@ func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
 	if copied, isCopied := r.copies[commit]; isCopied || r.Onto.IsZero() {
 		return cmp.Or(copied, commit), nil
 	}
-	isContained, err := r.repo.IsAncestor(ctx, commit, r.Onto)
+	isContained, err := r.repo.Ancestry.IsAncestor(commit, r.Onto)
 	if isContained {
 		return r.Onto, nil
 	}
@@ -78,7 +79,7 @@ func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
 }
 
 func (r rewriter) copyCommit(ctx context.Context, id oid.ID) (oid.ID, error) {
-	original, err := r.repo.ReadCommit(id)
+	original, err := r.repo.Objects.ReadCommit(id)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -108,25 +109,25 @@ func (r rewriter) copyCommit(ctx context.Context, id oid.ID) (oid.ID, error) {
 	if hasSameParents && copied.Tree == original.Tree && copied.Message == original.Message {
 		return id, nil
 	}
-	return r.repo.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
+	return r.repo.GetCommitWriter().Copy(ctx, &copied, copied.Tree, copied.Parents...)
 }
 
 // repeatChanges sets the tree of copied so that it changes its first parent as original does.
 // It returns that parent if no change is left. A commit that never had one is kept for its trailers.
 func (r rewriter) repeatChanges(ctx context.Context, id oid.ID, original, copied *object.Commit) (oid.ID, error) {
 	repo, oldParent, newParent := r.repo, gitrepo.GetFirst(original.Parents), gitrepo.GetFirst(copied.Parents)
-	unchanged, err := repo.LookUpFiles(oldParent, r.DroppedPaths)
+	unchanged, err := repo.Trees.LookUpFiles(oldParent, r.DroppedPaths)
 	if err != nil {
 		return oid.Zero, err
 	}
-	copied.Tree, err = repo.ReplaceFiles(ctx, original.Tree, unchanged)
+	copied.Tree, err = repo.Trees.ReplaceFiles(original.Tree, unchanged)
 	if err == nil && oldParent != newParent {
 		copied.Tree, err = r.rebaseTree(ctx, id, copied.Tree, oldParent, newParent)
 	}
 	if err != nil || len(copied.Parents) != 1 || r.Messages[id] != "" {
 		return oid.Zero, err
 	}
-	oldParentTree, err := repo.GetTreeID(oldParent)
+	oldParentTree, err := repo.Trees.GetRoot(oldParent)
 	if err != nil || original.Tree == oldParentTree {
 		return oid.Zero, err
 	}
@@ -143,15 +144,15 @@ func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent
 			return oid.Zero, err
 		}
 		if isDisjoint {
-			return repo.ReplaceFiles(ctx, tree, inherited)
+			return repo.Trees.ReplaceFiles(tree, inherited)
 		}
 	}
-	original, err := repo.ReadCommit(id)
+	original, err := repo.Objects.ReadCommit(id)
 	if err != nil {
 		return oid.Zero, err
 	}
 	if tree != original.Tree || len(original.Parents) > 1 {
-		id, err = repo.CopyUnsigned(ctx, original, tree, oldParent)
+		id, err = repo.GetCommitWriter().CopyUnsigned(original, tree, oldParent)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -167,13 +168,13 @@ func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent
 // listInheritedFiles returns the files that newParent changes, and whether tree has oldParent's version of each.
 func listInheritedFiles(
 	ctx context.Context, repo *gitrepo.Repository, tree, oldParent, newParent oid.ID,
-) (files []gitrepo.File, isDisjoint bool, err error) {
-	differences, err := repo.Diff(ctx, oldParent, newParent)
+) (files []trees.File, isDisjoint bool, err error) {
+	differences, err := repo.Trees.Diff(oldParent, newParent)
 	if err != nil {
 		return nil, false, err
 	}
 	for _, difference := range differences {
-		current, err := repo.LookUpInTree(tree, difference.Old.Path)
+		current, err := repo.Trees.LookUpInTree(tree, difference.Old.Path)
 		if err != nil || current != difference.Old {
 			return nil, false, err
 		}
@@ -229,19 +230,19 @@ func (r rewriter) limitResolution(
 	if err != nil {
 		return resolution, err
 	}
-	paths, err := repo.ListDifferentPaths(ctx, oldResolution.Tree, resolution.Tree)
+	paths, err := repo.Trees.ListDifferentPaths(oldResolution.Tree, resolution.Tree)
 	if err != nil {
 		return resolution, err
 	}
 	paths = slices.DeleteFunc(paths, pathspec.MatchFiles(slices.Concat(conflicts, oldConflicts, r.DroppedPaths)))
 	paths = append(paths, r.DroppedPaths...)
-	files := make([]gitrepo.File, len(paths))
+	files := make([]trees.File, len(paths))
 	for index, path := range paths {
-		if files[index], err = repo.LookUpInTree(resolution.Tree, path); err != nil {
+		if files[index], err = repo.Trees.LookUpInTree(resolution.Tree, path); err != nil {
 			return resolution, err
 		}
 	}
-	tree, err := repo.ReplaceFiles(ctx, original.Tree, files)
+	tree, err := repo.Trees.ReplaceFiles(original.Tree, files)
 	return Resolution{Tree: tree}, err
 }
 
@@ -255,7 +256,7 @@ func splitConflictError(err error) ([]string, error) {
 
 // findCommitWithTree returns commit if it has tree, and otherwise zero.
 func findCommitWithTree(repo *gitrepo.Repository, tree, commit oid.ID) (oid.ID, error) {
-	actual, err := repo.GetTreeID(commit)
+	actual, err := repo.Trees.GetRoot(commit)
 	if err != nil || actual != tree {
 		return oid.Zero, err
 	}
@@ -277,7 +278,7 @@ func repeatResolutions(
 			return Merge{}, err
 		}
 	}
-	paths, err := repo.ListDifferentPaths(ctx, old.Tree, original.Tree)
+	paths, err := repo.Trees.ListDifferentPaths(old.Tree, original.Tree)
 	if err != nil {
 		return Merge{}, err
 	}
@@ -285,7 +286,7 @@ func repeatResolutions(
 	if err != nil {
 		return Merge{}, err
 	}
-	var files []gitrepo.File
+	var files []trees.File
 	var appliedPaths, conflicts []string
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
 		file, isApplied, err := repeatResolution(ctx, repo, path, original.Tree, old, merge)
@@ -304,7 +305,7 @@ func repeatResolutions(
 	}
 	merge.IsCommitted, merge.Resolved = true, slices.DeleteFunc(slices.Clone(appliedPaths), isDropped)
 	merge.Conflicts = append(slices.DeleteFunc(slices.Clone(merge.Conflicts), pathspec.MatchFiles(merge.Resolved)), conflicts...)
-	merge.Tree, err = repo.ReplaceFiles(ctx, merge.Tree, files)
+	merge.Tree, err = repo.Trees.ReplaceFiles(merge.Tree, files)
 	if slices.Equal(parents, original.Parents) && !slices.ContainsFunc(paths, isDropped) {
 		merge.Tree = original.Tree // This also keeps a change of letter case.
 	}
@@ -320,7 +321,7 @@ func findDroppedBlobs(
 		if oldParent == newParents[index] {
 			continue
 		}
-		differences, err := repo.Diff(ctx, oldParent, newParents[index])
+		differences, err := repo.Trees.Diff(oldParent, newParents[index])
 		if err != nil {
 			return nil, err
 		}
@@ -337,16 +338,16 @@ func findDroppedBlobs(
 // the user's result of old. A resolution to one side follows that side.
 func repeatResolution(
 	ctx context.Context, repo *gitrepo.Repository, path string, committedTree oid.ID, old, merge Merge,
-) (_ gitrepo.File, isApplied bool, _ error) {
-	sides, err := repo.LookUpVersions(path, old.Ours, old.Theirs, merge.Ours, merge.Theirs)
+) (_ trees.File, isApplied bool, _ error) {
+	sides, err := repo.Trees.LookUpVersions(path, old.Ours, old.Theirs, merge.Ours, merge.Theirs)
 	if err != nil {
-		return gitrepo.File{}, false, err
+		return trees.File{}, false, err
 	}
-	results := make([]gitrepo.File, 3)
+	results := make([]trees.File, 3)
 	for index, tree := range []oid.ID{committedTree, old.Tree, merge.Tree} {
-		results[index], err = repo.LookUpInTree(tree, path)
+		results[index], err = repo.Trees.LookUpInTree(tree, path)
 		if err != nil {
-			return gitrepo.File{}, false, err
+			return trees.File{}, false, err
 		}
 	}
 	oldSides, newSides, committed := sides[:2], sides[2:], results[0]

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/gitcli"
@@ -43,7 +44,7 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 	if err != nil {
 		return nil, err
 	}
-	edits = slices.DeleteFunc(edits, func(edit gitrepo.Difference) bool {
+	edits = slices.DeleteFunc(edits, func(edit trees.Difference) bool {
 		return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 || edit.New.ID == edit.Old.ID
 	})
 	cone, err := readConeOrAll(ctx, repo)
@@ -77,7 +78,7 @@ func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, ver
 }
 
 func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID, paths []string, versions unseenVersions) error {
-	commit, err := repo.ReadCommit(merge)
+	commit, err := repo.Objects.ReadCommit(merge)
 	if err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID,
 		return err
 	}
 	for _, path := range paths {
-		files, err := repo.LookUpVersions(path, merge, commit.Parents[1])
+		files, err := repo.Trees.LookUpVersions(path, merge, commit.Parents[1])
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ const (
 )
 
 // UnmergedFile is a conflict in the index. A side that lacks the file is absent.
-type UnmergedFile struct{ Base, Ours, Theirs gitrepo.File }
+type UnmergedFile struct{ Base, Ours, Theirs trees.File }
 
 // ListUnmerged returns the conflicts in the index, by path.
 func ListUnmerged(_ context.Context, repo *gitrepo.Repository) (map[string]UnmergedFile, error) {
@@ -64,7 +64,7 @@ func testWorkingFile(repo *gitrepo.Repository, path string, isMatch func(content
 }
 
 // HasCommittedMarkers is like HasWorkingMarkers for the content that a checkout of file would write.
-func HasCommittedMarkers(ctx context.Context, repo *gitrepo.Repository, file gitrepo.File) (bool, error) {
+func HasCommittedMarkers(ctx context.Context, repo *gitrepo.Repository, file trees.File) (bool, error) {
 	if !file.Mode.IsRegular() {
 		return false, nil
 	}
@@ -109,7 +109,7 @@ func IsBinaryOnDisk(repo *gitrepo.Repository, path string) bool {
 }
 
 // IsBinaryBlob reports whether file is a readable blob that Git takes for binary.
-func IsBinaryBlob(repo *gitrepo.Repository, file gitrepo.File) bool {
+func IsBinaryBlob(repo *gitrepo.Repository, file trees.File) bool {
 	if !file.Mode.IsRegular() {
 		return false
 	}

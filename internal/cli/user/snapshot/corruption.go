@@ -74,7 +74,7 @@ func ListConvertedFiles(_ context.Context, repo *gitrepo.Repository, paths []str
 // storeUnconvertedFiles gives each edited file that a conversion would corrupt a blob with exactly its bytes.
 // The caller may then replace the working file.
 func storeUnconvertedFiles(ctx context.Context, repo *gitrepo.Repository, files []LocalVersions) error {
-	workingByPath := map[string]*gitrepo.File{}
+	workingByPath := map[string]*trees.File{}
 	var paths []string
 	for index, file := range files {
 		if file.Working.Mode.IsRegular() && file.Working.ID != file.Committed.ID {

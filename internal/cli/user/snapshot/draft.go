@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/lfspointer"
@@ -28,7 +29,7 @@ type Draft struct {
 
 // DraftChange is a file in a Draft, with what the server would read from its content.
 type DraftChange struct {
-	gitrepo.File
+	trees.File
 	IsOpaque               bool
 	RedirectorTarget, GUID string
 }
@@ -51,7 +52,7 @@ func describeCommit(ctx context.Context, repo *gitrepo.Repository, id oid.ID) (D
 	if cached, isCached := repo.Drafts.Load(id); isCached {
 		return cached.(Draft), nil
 	}
-	commit, err := repo.ReadCommit(id)
+	commit, err := repo.Objects.ReadCommit(id)
 	if err != nil {
 		return Draft{}, err
 	}
@@ -67,10 +68,10 @@ func describeCommit(ctx context.Context, repo *gitrepo.Repository, id oid.ID) (D
 // parent with the fewest, so a merge of a busy trunk is as small as the branch's own work.
 func DescribeTree(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, parents ...oid.ID) (Draft, error) {
 	draft := Draft{Parents: parents}
-	differences, err := repo.Diff(ctx, gitrepo.GetFirst(parents), tree)
+	differences, err := repo.Trees.Diff(gitrepo.GetFirst(parents), tree)
 	for index := 1; err == nil && index < len(parents); index++ {
-		var candidate []gitrepo.Difference
-		candidate, err = repo.Diff(ctx, parents[index], tree)
+		var candidate []trees.Difference
+		candidate, err = repo.Trees.Diff(parents[index], tree)
 		if len(candidate) < len(differences) {
 			draft.BaseParent, differences = index, candidate
 		}
@@ -78,7 +79,7 @@ func DescribeTree(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, pa
 	if err != nil {
 		return draft, err
 	}
-	files := make([]gitrepo.File, len(differences))
+	files := make([]trees.File, len(differences))
 	for index, difference := range differences {
 		files[index] = difference.New
 	}
@@ -88,7 +89,7 @@ func DescribeTree(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, pa
 
 // DescribeFiles reads each of files from its blob if the clone has that, and otherwise from the working tree.
 // It downloads nothing: the server has what the clone has not.
-func DescribeFiles(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]DraftChange, error) {
+func DescribeFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File) ([]DraftChange, error) {
 	isReadable, err := repo.FindSmallBlobs(ctx, files, chain.MaxSidecarSize)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ func ListIgnoredFiles(ctx context.Context, repo *gitrepo.Repository, selectors [
 		if selector.Kind != pathspec.KindFile {
 			continue
 		}
-		committed, err := repo.LookUpFile(repo.Head, selector.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, selector.Path)
 		if err != nil {
 			return nil, err
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // LocalVersions are the versions of one path in HEAD, in the index and on disk. Staged is absent for a conflict.
-type LocalVersions struct{ Committed, Staged, Working gitrepo.File }
+type LocalVersions struct{ Committed, Staged, Working trees.File }
 
 // HasStagedOnlyEdit reports content that only the index has.
 func (v LocalVersions) HasStagedOnlyEdit() bool {
@@ -68,8 +68,8 @@ func ReadInventory(ctx context.Context, repo *gitrepo.Repository, paths []string
 }
 
 // ListWorkingFiles returns the versions on disk.
-func (i Inventory) ListWorkingFiles() []gitrepo.File {
-	files := make([]gitrepo.File, len(i.Files))
+func (i Inventory) ListWorkingFiles() []trees.File {
+	files := make([]trees.File, len(i.Files))
 	for index, versions := range i.Files {
 		files[index] = versions.Working
 	}
@@ -79,11 +79,11 @@ func (i Inventory) ListWorkingFiles() []gitrepo.File {
 // CommitInventory stores the versions of inventory on top of HEAD, without moving any ref. An edit that only
 // the index has precedes the working file's. The result is the same until HEAD or one of the files changes.
 func CommitInventory(ctx context.Context, repo *gitrepo.Repository, inventory Inventory, message string) (oid.ID, error) {
-	head, err := repo.ReadCommit(repo.Head)
+	head, err := repo.Objects.ReadCommit(repo.Head)
 	if err != nil {
 		return oid.Zero, err
 	}
-	var staged, final []gitrepo.File
+	var staged, final []trees.File
 	savedAt := head.Committer.Time
 	for _, versions := range inventory.Files {
 		if versions.HasStagedOnlyEdit() {
@@ -98,8 +98,8 @@ func CommitInventory(ctx context.Context, repo *gitrepo.Repository, inventory In
 	}
 	date := cmp.Or(os.Getenv("GIT_COMMITTER_DATE"), savedAt.Format(time.RFC3339))
 	commit, tree := repo.Head, head.Tree
-	for _, files := range [][]gitrepo.File{staged, final} {
-		newTree, err := repo.ReplaceFiles(ctx, tree, files)
+	for _, files := range [][]trees.File{staged, final} {
+		newTree, err := repo.Trees.ReplaceFiles(tree, files)
 		if err == nil && newTree != tree {
 			commit, err = repo.GetCommitWriter().CreateDated(ctx, date, newTree, message, commit)
 		}
@@ -110,15 +110,15 @@ func CommitInventory(ctx context.Context, repo *gitrepo.Repository, inventory In
 	return commit, nil
 }
 
-func IndexByPath(files []gitrepo.File) map[string]gitrepo.File {
-	filesByPath := make(map[string]gitrepo.File, len(files))
+func IndexByPath(files []trees.File) map[string]trees.File {
+	filesByPath := make(map[string]trees.File, len(files))
 	for _, file := range files {
 		filesByPath[file.Path] = file
 	}
 	return filesByPath
 }
 
-func ListFilePaths(files []gitrepo.File) []string {
+func ListFilePaths(files []trees.File) []string {
 	paths := make([]string, len(files))
 	for index, file := range files {
 		paths[index] = file.Path

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/refdb"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/git/oid"
 )
@@ -21,7 +22,7 @@ type Stash struct {
 	// Parent is the commit that HEAD was at.
 	Parent oid.ID
 	// Changes are those of the working tree, of the index and of untracked files.
-	Changes []gitrepo.Difference
+	Changes []trees.Difference
 }
 
 // ListStashes returns the stash, which all worktrees share, newest first, and then the autostash of an unfinished rebase or merge.
@@ -57,7 +58,7 @@ func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error)
 // readStash sets Parent and Changes. The commit has the working tree, and its
 // parents are HEAD, the index and, optionally, a commit of only the untracked files.
 func readStash(ctx context.Context, repo *gitrepo.Repository, id oid.ID, stash *Stash) error {
-	commit, err := repo.ReadCommit(id)
+	commit, err := repo.Objects.ReadCommit(id)
 	if err != nil || len(commit.Parents) < 2 {
 		return err
 	}
@@ -67,7 +68,7 @@ func readStash(ctx context.Context, repo *gitrepo.Repository, id oid.ID, stash *
 		comparisons = append(comparisons, [2]oid.ID{oid.Zero, commit.Parents[2]})
 	}
 	for _, comparison := range comparisons {
-		changes, err := repo.Diff(ctx, comparison[0], comparison[1])
+		changes, err := repo.Trees.Diff(comparison[0], comparison[1])
 		if err != nil {
 			return err
 		}
@@ -99,10 +100,10 @@ func ListActiveBranches(ctx context.Context, repo *gitrepo.Repository, since tim
 }
 
 // ListOwnDifferences returns the changes of each unpushed ancestor of tip that is neither a merge nor a carry.
-func ListOwnDifferences(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (all []gitrepo.Difference, _ error) {
+func ListOwnDifferences(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) (all []trees.Difference, _ error) {
 	commits, err := history.ListUnpushed(ctx, repo, tip)
 	for _, id := range commits {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}

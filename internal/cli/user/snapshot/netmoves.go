@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/oid"
 )
@@ -12,12 +13,12 @@ import (
 // ListNetMoves returns the moves that one commit on base would have, if it had the files of tip with the working
 // versions of uncommittedPaths.
 func ListNetMoves(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, uncommittedPaths []string) (Moves, error) {
-	differences, err := repo.Diff(ctx, base, tip)
+	differences, err := repo.Trees.Diff(base, tip)
 	if err != nil {
 		return nil, err
 	}
 	isUncommitted := pathspec.MatchFiles(uncommittedPaths)
-	differences = slices.DeleteFunc(differences, func(difference gitrepo.Difference) bool {
+	differences = slices.DeleteFunc(differences, func(difference trees.Difference) bool {
 		// The detector would download each merged edit that a sparse checkout omits.
 		isEdit := !difference.Old.IsAbsent() && !difference.New.IsAbsent()
 		return isUncommitted(difference.New.Path) || (isEdit && !repo.IsOnDisk(difference.New.Path))
@@ -28,11 +29,11 @@ func ListNetMoves(ctx context.Context, repo *gitrepo.Repository, base, tip oid.I
 	}
 	pathsOnDisk := map[oid.ID]string{}
 	for _, file := range working {
-		old, err := repo.LookUpFile(base, file.Path)
+		old, err := repo.Trees.LookUpFile(base, file.Path)
 		if err != nil {
 			return nil, err
 		}
-		differences, pathsOnDisk[file.ID] = append(differences, gitrepo.Difference{Old: old, New: file}), file.Path
+		differences, pathsOnDisk[file.ID] = append(differences, trees.Difference{Old: old, New: file}), file.Path
 	}
 	return detectMoves(ctx, repo, differences, pathsOnDisk)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/lfspointer"
@@ -15,8 +16,8 @@ import (
 
 // SelectPlaceholders returns the pointers that are on disk at the paths of files, which are HEAD's and may be absent.
 // A checkout writes them for lack of their LFS objects, and the user may have moved or copied them since.
-func SelectPlaceholders(ctx context.Context, repo *gitrepo.Repository, files []gitrepo.File) ([]lfsfiles.PointerFile, error) {
-	var placeholders, moved []gitrepo.File
+func SelectPlaceholders(ctx context.Context, repo *gitrepo.Repository, files []trees.File) ([]lfsfiles.PointerFile, error) {
+	var placeholders, moved []trees.File
 	for _, file := range files {
 		content := ReadSmallWorkingFile(repo, file.Path, lfspointer.MaxSize)
 		if pointer, isPointer := lfspointer.Parse(content); !isPointer || pointer.Size == 0 {
@@ -29,7 +30,7 @@ func SelectPlaceholders(ctx context.Context, repo *gitrepo.Repository, files []g
 		if id == file.ID {
 			placeholders = append(placeholders, file)
 		} else {
-			moved = append(moved, gitrepo.File{Path: file.Path, Mode: object.ModeFile, ID: id})
+			moved = append(moved, trees.File{Path: file.Path, Mode: object.ModeFile, ID: id})
 		}
 	}
 	if len(moved) > 0 {
@@ -37,17 +38,17 @@ func SelectPlaceholders(ctx context.Context, repo *gitrepo.Repository, files []g
 		if err != nil {
 			return nil, err
 		}
-		placeholders = append(placeholders, slices.DeleteFunc(moved, func(file gitrepo.File) bool { return !isUnmergeable[file.Path] })...)
+		placeholders = append(placeholders, slices.DeleteFunc(moved, func(file trees.File) bool { return !isUnmergeable[file.Path] })...)
 	}
 	return lfsfiles.SelectPointerFiles(ctx, repo, placeholders)
 }
 
 // IsPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
-func IsPlaceholder(repo *gitrepo.Repository, file gitrepo.File) bool {
+func IsPlaceholder(repo *gitrepo.Repository, file trees.File) bool {
 	return IsPlaceholderIn(repo.GetWorktree(), file)
 }
 
-func IsPlaceholderIn(tree worktree.Worktree, file gitrepo.File) bool {
+func IsPlaceholderIn(tree worktree.Worktree, file trees.File) bool {
 	info, err := tree.Lstat(file.Path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
 		return false

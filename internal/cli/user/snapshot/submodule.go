@@ -79,7 +79,7 @@ func isShallowUpdate(ctx context.Context, submodule gitcli.Runner, recorded oid.
 
 func hasRecordedCommit(repo *gitrepo.Repository, commits []oid.ID, path string, submoduleCommit oid.ID) (bool, error) {
 	for _, commit := range commits {
-		recorded, err := repo.LookUpFile(commit, path)
+		recorded, err := repo.Trees.LookUpFile(commit, path)
 		if err != nil || recorded.ID == submoduleCommit {
 			return err == nil, err
 		}
@@ -92,7 +92,7 @@ func ListUnpushedSubmodules(ctx context.Context, repo *gitrepo.Repository, base,
 	if base.IsZero() || !repo.IsOnDisk(".gitmodules") {
 		return nil, nil
 	}
-	differences, err := repo.Diff(ctx, base, tip)
+	differences, err := repo.Trees.Diff(base, tip)
 	for _, difference := range differences {
 		link := difference.New
 		if link.Mode != object.ModeGitlink {

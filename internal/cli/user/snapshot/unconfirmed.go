@@ -48,7 +48,7 @@ func findUnfinishedWrites(ctx context.Context, repo *gitrepo.Repository, changes
 	}
 	for _, file := range working {
 		for _, tree := range trees {
-			written, err := repo.LookUpInTree(tree, file.Path)
+			written, err := repo.Trees.LookUpInTree(tree, file.Path)
 			if err != nil {
 				return nil, err
 			}

@@ -33,7 +33,7 @@ func ReadUnfinishedWrites(repo *gitrepo.Repository) ([]oid.ID, error) {
 	if err != nil {
 		return nil, gitrepo.IgnoreAbsence(err)
 	}
-	return gitrepo.ParseIDs(string(content))
+	return oid.ParseAll(string(content))
 }
 
 func StoreUnfinishedWrites(repo *gitrepo.Repository, trees []oid.ID) error {

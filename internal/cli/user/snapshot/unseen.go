@@ -16,6 +16,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/worktree"
@@ -53,7 +54,7 @@ func (v unseenVersion) hasEdit(id oid.ID) bool {
 
 type unseenVersions map[worktree.Version]unseenVersion
 
-func GetVersion(file gitrepo.File) worktree.Version {
+func GetVersion(file trees.File) worktree.Version {
 	return worktree.Version{Path: file.Path, ID: file.ID}
 }
 
@@ -192,7 +193,7 @@ func ListUnseenEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths
 		return nil, err
 	}
 	paths = versions.listUnseenMoves(edits)
-	edits = slices.DeleteFunc(edits, func(edit gitrepo.Difference) bool { return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 })
+	edits = slices.DeleteFunc(edits, func(edit trees.Difference) bool { return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 })
 	resolvedPaths, err := listUnseenResolutions(ctx, repo, tip, versions)
 	if err != nil {
 		return nil, err
@@ -225,8 +226,8 @@ func (v unseenVersions) isUnseenBy(replaced worktree.Version, editID oid.ID) boo
 }
 
 // listUnseenMoves returns both paths of each move in changes whose file was saved over an unseen version, before or after the move.
-func (v unseenVersions) listUnseenMoves(changes []gitrepo.Difference) (paths []string) {
-	deletedPaths, createdPaths, createdFiles := map[oid.ID]string{}, map[oid.ID]string{}, map[string]gitrepo.File{}
+func (v unseenVersions) listUnseenMoves(changes []trees.Difference) (paths []string) {
+	deletedPaths, createdPaths, createdFiles := map[oid.ID]string{}, map[oid.ID]string{}, map[string]trees.File{}
 	for _, change := range changes {
 		if change.New.Mode == 0 {
 			deletedPaths[change.Old.ID] = change.Old.Path
@@ -249,7 +250,7 @@ func (v unseenVersions) listUnseenMoves(changes []gitrepo.Difference) (paths []s
 
 // listPossibleDestinations returns source, the path of a deleted placeholder, and the staged new files of its type that
 // are no other file's move, or nothing if there are none. No record says which of them, if any, was saved over the placeholder.
-func listPossibleDestinations(source string, createdFiles map[string]gitrepo.File, deletedPaths map[oid.ID]string) (paths []string) {
+func listPossibleDestinations(source string, createdFiles map[string]trees.File, deletedPaths map[oid.ID]string) (paths []string) {
 	for path, file := range createdFiles {
 		if !file.ID.IsZero() && deletedPaths[file.ID] == "" && strings.EqualFold(filepath.Ext(path), filepath.Ext(source)) {
 			paths = append(paths, path)
@@ -268,17 +269,17 @@ func listUnseenResolutions(ctx context.Context, repo *gitrepo.Repository, tip oi
 	}
 	merges, err := history.ListUnpushedMerges(ctx, repo, tip)
 	for _, merge := range merges {
-		commit, err := repo.ReadCommit(merge)
+		commit, err := repo.Objects.ReadCommit(merge)
 		if err != nil {
 			return nil, err
 		}
 		for key, version := range versions {
-			files, err := repo.LookUpVersions(key.Path, append([]oid.ID{merge}, commit.Parents...)...)
+			files, err := repo.Trees.LookUpVersions(key.Path, append([]oid.ID{merge}, commit.Parents...)...)
 			if err != nil {
 				return nil, err
 			}
 			isInParent := func(id oid.ID) bool {
-				return slices.ContainsFunc(files[1:], func(file gitrepo.File) bool { return file.ID == id })
+				return slices.ContainsFunc(files[1:], func(file trees.File) bool { return file.ID == id })
 			}
 			if !files[0].IsAbsent() && files[0].ID == version.EditID && isInParent(key.ID) && !isInParent(version.EditID) {
 				paths = append(paths, key.Path)
@@ -290,26 +291,26 @@ func listUnseenResolutions(ctx context.Context, repo *gitrepo.Repository, tip oi
 
 // listOwnEdits returns the changes of changedPaths and those of ListOwnDifferences. New has
 // a mode unless the file is deleted, and no ID for content that is not staged.
-func listOwnEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths []string, tip oid.ID) ([]gitrepo.Difference, error) {
-	committed, err := repo.LookUpFiles(repo.Head, changedPaths)
+func listOwnEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths []string, tip oid.ID) ([]trees.Difference, error) {
+	committed, err := repo.Trees.LookUpFiles(repo.Head, changedPaths)
 	if err != nil {
 		return nil, err
 	}
 	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
 	stagedByPath := IndexByPath(staged)
-	var edits []gitrepo.Difference
+	var edits []trees.Difference
 	for _, file := range committed {
-		changed := gitrepo.File{Path: file.Path}
+		changed := trees.File{Path: file.Path}
 		if repo.IsOnDisk(file.Path) {
 			changed.Mode, changed.ID = object.ModeFile, stagedByPath[file.Path].ID
 		}
-		edits = append(edits, gitrepo.Difference{Old: file, New: changed})
+		edits = append(edits, trees.Difference{Old: file, New: changed})
 	}
 	if err != nil || tip.IsZero() {
 		return edits, err
 	}
 	differences, err := ListOwnDifferences(ctx, repo, tip)
-	return append(edits, slices.DeleteFunc(differences, func(edit gitrepo.Difference) bool { return edit.Old.ID == edit.New.ID })...), err
+	return append(edits, slices.DeleteFunc(differences, func(edit trees.Difference) bool { return edit.Old.ID == edit.New.ID })...), err
 }
 
 // IsSparse reports a sparse checkout.

@@ -26,7 +26,7 @@ func mergeSubmit(ctx context.Context, repo *gitrepo.Repository, server *connecti
 			}
 		}
 	}
-	switch base, err := repo.FindMergeBase(ctx, commit, tip); {
+	switch base, err := repo.Ancestry.FindMergeBase(commit, tip); {
 	case err != nil:
 		return oid.Zero, err
 	case base == tip || (base == commit && isStale): // Only the server knows whose provisional push has added commit.

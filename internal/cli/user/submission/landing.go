@@ -134,13 +134,13 @@ func listChosenMerges(ctx context.Context, repo *gitrepo.Repository, store *loca
 	if len(sourceTips) == 0 {
 		return nil, nil
 	}
-	missing, missingError := repo.ListMissingCommits(ctx, sourceTips...)
+	missing := repo.Objects.ListMissing(sourceTips)
 	unpushed, err := history.ListUnpushed(ctx, repo, tip)
-	if err := cmp.Or(missingError, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for _, id := range unpushed {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
@@ -151,7 +151,7 @@ func listChosenMerges(ctx context.Context, repo *gitrepo.Repository, store *loca
 		}
 	}
 	for _, sourceTip := range slices.DeleteFunc(sourceTips, func(sourceTip oid.ID) bool { return slices.Contains(missing, sourceTip) }) {
-		isMerged, err := repo.IsAncestor(ctx, sourceTip, tip)
+		isMerged, err := repo.Ancestry.IsAncestor(sourceTip, tip)
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +165,7 @@ func listChosenMerges(ctx context.Context, repo *gitrepo.Repository, store *loca
 // isBroughtBy reports whether merge gives path the version of link. A version that its first parent had already is no
 // choice of that merge, unless a trailer names link.
 func isBroughtBy(repo *gitrepo.Repository, merge chosenMerge, path string, link *api.Link) (bool, error) {
-	versions, err := repo.LookUpVersions(path, merge.commit, merge.firstParent)
+	versions, err := repo.Trees.LookUpVersions(path, merge.commit, merge.firstParent)
 	if err != nil || connection.FormatID(positions.GetBlob(versions[0])) != link.Content {
 		return false, err
 	}

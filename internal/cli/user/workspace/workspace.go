@@ -52,7 +52,6 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	}
 	credentials, base, err := FindCredentialsAndBase(ctx, repo, origin, given, true)
 	if err != nil {
-		repo.Close()
 		return nil, ExplainMissingCredentials(err)
 	}
 	// A command calls RecordIndex once, at its end.
@@ -70,7 +69,6 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	repo.BaseRevision, repo.Progress = base, reporter.GetTerminal()
 	server, err := connection.NewConnection(ctx, repo, origin, credentials)
 	if err != nil {
-		repo.Close()
 		return nil, err
 	}
 	clone := &Workspace{Repo: repo, Server: server, Store: localstate.NewStore(repo.CommonDirectory), Reporter: reporter}

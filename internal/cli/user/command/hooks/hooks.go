@@ -35,7 +35,6 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	if err != nil {
 		return "", err
 	}
-	defer repo.Close()
 	given := remote.ParseCredentials(message)
 	switch action {
 	case "get":
@@ -108,7 +107,6 @@ func UploadBeforePush(ctx context.Context, updates string, reporter notice.Repor
 	if err != nil {
 		return err
 	}
-	defer clone.Close()
 	// The remote helper has selected the push's replica in the same way.
 	replicaURL, err := clone.Server.Remote.SelectReplica(ctx, clone.Server.Credentials)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -63,7 +64,7 @@ func (f DriverFiles) selectTheirs() error {
 // working files that the result changes. It would leave that edit in place, where "git add" makes it the resolution, and
 // the server accepts a holder's resolution as an edit of the latest version.
 func protectUncommittedEdit(ctx context.Context, repo *gitrepo.Repository, files DriverFiles) error {
-	committed, err := repo.LookUpFile(repo.Head, files.Path)
+	committed, err := repo.Trees.LookUpFile(repo.Head, files.Path)
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func planDriverFiles(ctx context.Context, repo *gitrepo.Repository, server *conn
 	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
 		return nil, "", err
 	}
-	entries, err := repo.LookUpVersions(files.Path, commits...)
+	entries, err := repo.Trees.LookUpVersions(files.Path, commits...)
 	if err != nil {
 		return nil, "", err
 	}
@@ -121,7 +122,7 @@ func planDriverFiles(ctx context.Context, repo *gitrepo.Repository, server *conn
 		if !commits[index].IsZero() && content.ID == entries[index].ID {
 			query.Commits = append(query.Commits, commits[index])
 		} else {
-			query.AddVirtualCommit([]gitrepo.File{content})
+			query.AddVirtualCommit([]trees.File{content})
 		}
 	}
 	revisions := connection.FormatIDs(query.Commits)
@@ -146,7 +147,7 @@ func guessDriverCommits(ctx context.Context, repo *gitrepo.Repository) (commits 
 	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: repo.Head, theirsIndex: oid.Zero}
 	if mergeHeads := listMergeHeads(); len(mergeHeads) == 1 {
 		commits[theirsIndex] = mergeHeads[0]
-		commits[baseIndex], err = repo.FindMergeBase(ctx, repo.Head, mergeHeads[0])
+		commits[baseIndex], err = repo.Ancestry.FindMergeBase(repo.Head, mergeHeads[0])
 	}
 	return commits, err
 }
@@ -167,19 +168,19 @@ func listMergeHeads() []oid.ID {
 // hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides
 // added.
 func hashDriverFile(
-	ctx context.Context, repo *gitrepo.Repository, temporaryFile string, guessed gitrepo.File, isBase bool,
-) (gitrepo.File, error) {
+	ctx context.Context, repo *gitrepo.Repository, temporaryFile string, guessed trees.File, isBase bool,
+) (trees.File, error) {
 	if temporaryFile == "" {
 		return guessed, nil
 	}
 	if info, err := os.Stat(temporaryFile); err != nil || (isBase && info.Size() == 0) {
-		return gitrepo.File{Path: guessed.Path}, err
+		return trees.File{Path: guessed.Path}, err
 	}
 	ids, err := repo.HashFiles(ctx, []string{temporaryFile}, "--no-filters")
 	if err != nil {
-		return gitrepo.File{}, err
+		return trees.File{}, err
 	}
-	return gitrepo.File{Path: guessed.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+	return trees.File{Path: guessed.Path, Mode: object.ModeFile, ID: ids[0]}, nil
 }
 
 // mergeByLine serves a file that only this branch's attributes mark as unmergeable.

@@ -135,7 +135,6 @@ func prefetchAfterTransfer(
 	if err != nil {
 		return // A bare repository has no checkout.
 	}
-	defer clone.Close()
 	if clone.Repo.Remote != remoteName {
 		return
 	}
@@ -149,7 +148,6 @@ func checkBeforeTransfer(ctx context.Context, remoteName string, credentials rem
 	if err != nil {
 		return nil // A bare repository has no branch to rebase, and must still fetch.
 	}
-	defer clone.Close()
 	if clone.Repo.Remote != remoteName {
 		return nil
 	}

@@ -81,14 +81,11 @@ func listEarlierCommits(ctx context.Context, repo *gitrepo.Repository, server *c
 	if tip.IsZero() {
 		return []history.FileCommit{}, nil
 	}
-	missing, err := repo.ListMissingCommits(ctx, tip)
-	if err == nil && len(missing) > 0 && chain.IsOffline {
+	missing := repo.Objects.ListMissing([]oid.ID{tip})
+	if len(missing) > 0 && chain.IsOffline {
 		return []history.FileCommit{}, nil
 	}
-	if err == nil {
-		err = server.FetchCommits(ctx, nil, missing)
-	}
-	if err != nil {
+	if err := server.FetchCommits(ctx, nil, missing); err != nil {
 		return nil, err
 	}
 	commits, err := history.ListFileCommits(ctx, repo, tip, path, sourcePaths, MaxEarlierCommits+1)

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/merge"
@@ -85,7 +86,7 @@ func (r *rescuer) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	for _, files := range [][]gitrepo.File{division.Staged, division.Superseded} {
+	for _, files := range [][]trees.File{division.Staged, division.Superseded} {
 		if len(files) == 0 {
 			continue
 		}
@@ -100,7 +101,7 @@ func (r *rescuer) rescueInPlace(
 		return err
 	}
 	result.addFiles(paths)
-	tree, err := r.repo.ReplaceInCommit(ctx, r.repo.Head, division.Kept)
+	tree, err := r.repo.Trees.ReplaceInCommit(r.repo.Head, division.Kept)
 	if err == nil && keepsConflicts {
 		err = checkout.RestoreConflicts(ctx, r.repo, inventory)
 	} else if err == nil {
@@ -126,12 +127,12 @@ func copyOperationHeads(ctx context.Context, repo *gitrepo.Repository, result *R
 	if err != nil || original == originalHead || original == head {
 		return head, err // The server has originalHead, or gets it as head.
 	}
-	commit, err := repo.ReadCommit(head)
+	commit, err := repo.Objects.ReadCommit(head)
 	if err != nil {
 		return oid.Zero, err
 	}
 	result.OriginalRevision = original.String()
-	return repo.CreateCommit(ctx, commit.Tree, restoreplan.ConflictRescueSubject+"\n", head, original)
+	return repo.GetCommitWriter().Create(ctx, commit.Tree, restoreplan.ConflictRescueSubject+"\n", head, original)
 }
 
 // addMergedMoveHalves adds to selected the other ends of the moves that an unfinished
@@ -144,7 +145,7 @@ func addMergedMoveHalves(ctx context.Context, repo *gitrepo.Repository, plan mer
 	if err != nil {
 		return err
 	}
-	paths, err := repo.ListDifferentPaths(ctx, repo.Head, plan.Tree)
+	paths, err := repo.Trees.ListDifferentPaths(repo.Head, plan.Tree)
 	if err != nil {
 		return err
 	}
@@ -153,14 +154,14 @@ func addMergedMoveHalves(ctx context.Context, repo *gitrepo.Repository, plan mer
 	if err != nil {
 		return err
 	}
-	var differences []gitrepo.Difference
+	var differences []trees.Difference
 	for _, file := range working {
-		planned, err := repo.LookUpInTree(plan.Tree, file.Path)
+		planned, err := repo.Trees.LookUpInTree(plan.Tree, file.Path)
 		if err != nil {
 			return err
 		}
 		if !positions.HasSameContent(planned, file) {
-			differences = append(differences, gitrepo.Difference{Old: planned, New: file})
+			differences = append(differences, trees.Difference{Old: planned, New: file})
 		}
 	}
 	moves, err := snapshot.ListMoves(ctx, repo, differences)
@@ -182,7 +183,7 @@ func addRelocatedSources(ctx context.Context, repo *gitrepo.Repository, selected
 	}
 	isRelocated := map[oid.ID]bool{}
 	for path, conflict := range unmerged {
-		committed, err := repo.LookUpFile(repo.Head, path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, path)
 		if err != nil {
 			return err
 		}
@@ -195,7 +196,7 @@ func addRelocatedSources(ctx context.Context, repo *gitrepo.Repository, selected
 	}
 	changes, err := snapshot.ListChanges(ctx, repo)
 	for _, change := range changes {
-		committed, err := repo.LookUpFile(repo.Head, change.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, change.Path)
 		if err != nil {
 			return err
 		}
@@ -212,7 +213,7 @@ func planUnfinishedOperation(ctx context.Context, repo *gitrepo.Repository, serv
 	if incoming.IsZero() {
 		return mergeplan.MergePlan{}, nil
 	}
-	commit, err := repo.ReadCommit(incoming)
+	commit, err := repo.Objects.ReadCommit(incoming)
 	if err != nil {
 		return mergeplan.MergePlan{}, err
 	}
@@ -252,7 +253,7 @@ func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths [
 
 // divideVersions reads the versions of the files of inventory, and divides them. picked is the result of rewrite.ListCollidingVersions.
 func divideVersions(
-	ctx context.Context, repo *gitrepo.Repository, plan mergeplan.MergePlan, inventory snapshot.Inventory, picked map[string]gitrepo.File,
+	ctx context.Context, repo *gitrepo.Repository, plan mergeplan.MergePlan, inventory snapshot.Inventory, picked map[string]trees.File,
 ) (division rescue.Division, _ error) {
 	unmerged, err := snapshot.ListUnmerged(ctx, repo)
 	if err != nil {
@@ -270,7 +271,7 @@ func divideVersions(
 			file.Unmerged = &stages
 		}
 		if isPlanned(path) || (isMerge && !isConflict(path)) {
-			planned, err := repo.LookUpInTree(plan.Tree, path)
+			planned, err := repo.Trees.LookUpInTree(plan.Tree, path)
 			if err != nil {
 				return division, err
 			}
@@ -282,11 +283,11 @@ func divideVersions(
 }
 
 func commitEntries(
-	ctx context.Context, repo *gitrepo.Repository, parent oid.ID, files []gitrepo.File, subject string,
+	ctx context.Context, repo *gitrepo.Repository, parent oid.ID, files []trees.File, subject string,
 ) (oid.ID, error) {
-	tree, err := repo.ReplaceInCommit(ctx, parent, files)
+	tree, err := repo.Trees.ReplaceInCommit(parent, files)
 	if err != nil {
 		return oid.Zero, err
 	}
-	return repo.CreateCommit(ctx, tree, subject+"\n", parent)
+	return repo.GetCommitWriter().Create(ctx, tree, subject+"\n", parent)
 }

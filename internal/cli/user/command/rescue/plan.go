@@ -8,7 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -61,7 +61,7 @@ func (r *rescuer) newRescuePlanner(
 			return nil, err
 		}
 	}
-	differences, err := r.repo.Diff(ctx, r.repo.SharedBase, r.repo.Head)
+	differences, err := r.repo.Trees.Diff(r.repo.SharedBase, r.repo.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (p *rescuePlanner) listSeparatedEnds(
 ) ([]string, error) {
 	repo, reverted := p.rescuer.repo, changeset.LocalFiles{}
 	for _, path := range moves.ListConnected(rescued.HasPath) {
-		versions, err := repo.LookUpVersions(path, repo.SharedBase, tip)
+		versions, err := repo.Trees.LookUpVersions(path, repo.SharedBase, tip)
 		if err != nil {
 			return nil, err
 		}
@@ -145,7 +145,7 @@ func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch
 			p.isSquashed = true
 		default:
 			// The refusal names a file that is unchanged by now, so its cause is among the remaining changes.
-			paths, err := p.rescuer.repo.ListDifferentPaths(ctx, p.rescuer.repo.SharedBase, rebuilt.Tip)
+			paths, err := p.rescuer.repo.Trees.ListDifferentPaths(p.rescuer.repo.SharedBase, rebuilt.Tip)
 			if err != nil || !p.dropped.AddPaths(paths) {
 				return rebuilt, err
 			}
@@ -213,7 +213,7 @@ func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired mergeplan.
 // hasOtherMergeBase reports whether a squash of repaired would have another merge base on the server's tip.
 func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired mergeplan.Repair) (bool, error) {
 	for index, source := range repaired.SquashedSources {
-		base, err := p.rescuer.repo.FindMergeBase(ctx, p.tip, source)
+		base, err := p.rescuer.repo.Ancestry.FindMergeBase(p.tip, source)
 		if err != nil || base != repaired.SquashedBases[index] {
 			return err == nil, err
 		}
@@ -233,7 +233,7 @@ func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (
 	if err != nil {
 		return tip, err
 	}
-	changedPaths, err := repo.ListDifferentPaths(ctx, tip, merge.Tree)
+	changedPaths, err := repo.Trees.ListDifferentPaths(tip, merge.Tree)
 	if err != nil {
 		return tip, err
 	}
@@ -266,11 +266,11 @@ func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.I
 	if err != nil || !rewritten.Tip.IsZero() || p.tip.IsZero() {
 		return rewritten.Tip, err
 	}
-	mergedTip, err := repo.FindMergeBase(ctx, repo.Head, p.tip)
+	mergedTip, err := repo.Ancestry.FindMergeBase(repo.Head, p.tip)
 	if err != nil || mergedTip.IsZero() {
 		return oid.Zero, err
 	}
-	if isKept, err := repo.IsAncestor(ctx, mergedTip, tip); err != nil || isKept {
+	if isKept, err := repo.Ancestry.IsAncestor(mergedTip, tip); err != nil || isKept {
 		return oid.Zero, err
 	}
 	return mergedTip, nil
@@ -279,13 +279,13 @@ func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.I
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.
 func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
 	repo := p.rescuer.repo
-	differences, err := repo.Diff(ctx, repo.SharedBase, repo.Head)
-	differences = slices.DeleteFunc(differences, func(difference gitrepo.Difference) bool {
+	differences, err := repo.Trees.Diff(repo.SharedBase, repo.Head)
+	differences = slices.DeleteFunc(differences, func(difference trees.Difference) bool {
 		return p.dropped.Files.HasPath(difference.New.Path)
 	})
 	if err != nil || len(differences) == 0 {
 		return repo.SharedBase, err
 	}
-	files := sliceutil.MapSlice(differences, func(difference gitrepo.Difference) gitrepo.File { return difference.New })
+	files := sliceutil.MapSlice(differences, func(difference trees.Difference) trees.File { return difference.New })
 	return commitEntries(ctx, p.rescuer.repo, repo.SharedBase, files, squashSubject)
 }

@@ -155,7 +155,7 @@ func (r *rescuer) describeRescued(ctx context.Context, branch api.Branch, result
 		return err
 	}
 	for index, path := range paths {
-		entries, err := r.repo.LookUpVersions(path, saved, r.repo.Head)
+		entries, err := r.repo.Trees.LookUpVersions(path, saved, r.repo.Head)
 		if err != nil {
 			return err
 		}
@@ -300,7 +300,7 @@ func (r *rescuer) listRescuedFiles(
 			return nil, err
 		}
 		isChanged := pathspec.MatchFiles(changedPaths)
-		differentPaths, err := r.repo.ListDifferentPaths(ctx, r.repo.Head, rebuilt.Tip)
+		differentPaths, err := r.repo.Trees.ListDifferentPaths(r.repo.Head, rebuilt.Tip)
 		if err != nil {
 			return nil, err
 		}
@@ -359,7 +359,7 @@ func annotateCommits(ctx context.Context, repo *gitrepo.Repository, tip oid.ID) 
 
 // pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
 func (r *rescuer) pushRescueBranch(ctx context.Context, saved oid.ID, result *Result) error {
-	commit, err := r.repo.ReadCommit(saved)
+	commit, err := r.repo.Objects.ReadCommit(saved)
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 		if err != nil {
 			return err
 		}
-		hasKept, err := r.repo.IsAncestor(ctx, newestKept, oldTip)
+		hasKept, err := r.repo.Ancestry.IsAncestor(newestKept, oldTip)
 		if err == nil && !tip.IsZero() {
 			err = r.omitFromFollower(ctx, work, follower, oldTip, tip, omitted)
 		}
@@ -179,7 +179,6 @@ func (s *sender) moveLocalBranch(ctx context.Context, branch string, oldTip, new
 	if worktree == nil {
 		return s.repo.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+branch, newTip.String(), oldTip.String())
 	}
-	defer worktree.Close()
 	worktree.Git = s.repo.Git
 	worktree.Git.Directory = worktree.Root
 	return checkout.MoveBranch(ctx, worktree, newTip)
@@ -191,7 +190,7 @@ func (r *resender) followRepeatedPushes(ctx context.Context) error {
 	if !slices.ContainsFunc(r.result.Repeated, func(push RepeatedPush) bool { return push.Branch == name }) {
 		return nil
 	}
-	isBehind, err := r.repo.IsAncestor(ctx, r.repo.Head, r.serverTips[name])
+	isBehind, err := r.repo.Ancestry.IsAncestor(r.repo.Head, r.serverTips[name])
 	if err != nil || !isBehind || r.repo.Head == r.serverTips[name] {
 		return err
 	}

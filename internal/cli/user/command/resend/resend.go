@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
@@ -257,7 +258,7 @@ func (s *sender) listAbsentContents(ctx context.Context, commit oid.ID) ([]strin
 			absent, err = s.tracker.GetCache().SelectLostVersions(ctx, files, true)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file gitrepo.File) string { return file.Path })))), err
+	return slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file trees.File) string { return file.Path })))), err
 }
 
 // pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.
@@ -302,7 +303,7 @@ func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpda
 func (r *resender) repeatCarry(ctx context.Context, scope string, tip oid.ID) (oid.ID, error) {
 	commits, err := history.ListUnpushed(ctx, r.repo, tip)
 	for _, id := range slices.Backward(commits) {
-		commit, err := r.repo.ReadCommit(id)
+		commit, err := r.repo.Objects.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}

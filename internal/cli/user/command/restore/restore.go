@@ -190,7 +190,7 @@ func parseRestoredPaths(repo *gitrepo.Repository, arguments []string, revision o
 		if !selector.IsSingleFile() {
 			return nil, advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
 		}
-		owners, err := repo.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, repo.Head)
+		owners, err := repo.Trees.LookUpVersions(filekey.GetGroupPath(selector.Path), revision, repo.Head)
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
@@ -56,7 +56,7 @@ func AddChoices(command advice.Script, ours, theirs []string) advice.Script {
 }
 
 // DescribeOutcome says what a merge did to a file of the branch, as the start of a sentence.
-func DescribeOutcome(ours, merged gitrepo.File) string {
+func DescribeOutcome(ours, merged trees.File) string {
 	switch {
 	case ours.IsAbsent() && merged.IsAbsent():
 		return "Did not add"

@@ -1,7 +1,7 @@
 package rescue
 
 import (
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
@@ -12,9 +12,9 @@ type ConflictedFile struct {
 	// Unmerged has its stages in the index, if any.
 	Unmerged *snapshot.UnmergedFile
 	// Picked is the version of the picked commit, if Git has moved that onto this path. It takes precedence over Unmerged.
-	Picked *gitrepo.File
+	Picked *trees.File
 	// Planned is the version that the chain gives the operation's result, if that has decided the file.
-	Planned *gitrepo.File
+	Planned *trees.File
 	// HasMarkers reports conflict markers on disk.
 	HasMarkers bool
 }
@@ -22,13 +22,13 @@ type ConflictedFile struct {
 // Division divides the versions of conflicted files into those to keep and those to save.
 type Division struct {
 	// Kept are the entries that the index and the working tree get.
-	Kept []gitrepo.File
+	Kept []trees.File
 	// Saved are the versions that leave the working copy, one per file.
-	Saved []gitrepo.File
+	Saved []trees.File
 	// Superseded are further versions, which precede Saved in the rescue branch's history.
-	Superseded []gitrepo.File
+	Superseded []trees.File
 	// Staged are the versions that only the index has. They precede Superseded.
-	Staged []gitrepo.File
+	Staged []trees.File
 }
 
 // AddFile keeps the planned version of file, or that of HEAD where there is none. It also saves a working file that

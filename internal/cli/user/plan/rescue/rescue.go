@@ -7,7 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/filestate"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/submission"
@@ -115,7 +115,7 @@ type DropSet struct {
 }
 
 // NewDropSet returns an empty set. differences lead from the pushed base to HEAD. encodedGroups are those of the server's preview.
-func NewDropSet(differences []gitrepo.Difference, encodedGroups [][]string) DropSet {
+func NewDropSet(differences []trees.Difference, encodedGroups [][]string) DropSet {
 	set := DropSet{Files: changeset.LocalFiles{}, IsCreatedOrDeleted: map[string]bool{}, groups: map[filekey.Key][]string{}}
 	for _, difference := range differences {
 		set.IsCreatedOrDeleted[difference.New.Path] = difference.Old.IsAbsent() || difference.New.IsAbsent()

@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/filestate"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
@@ -96,11 +96,11 @@ func TestListRefusedPathsOmitsWhatALockOrAChoiceCures(t *testing.T) {
 }
 
 // newFile returns an absent file for content 0.
-func newFile(content byte) gitrepo.File {
+func newFile(content byte) trees.File {
 	if content == 0 {
-		return gitrepo.File{Path: "a"}
+		return trees.File{Path: "a"}
 	}
-	return gitrepo.File{Path: "a", Mode: object.ModeFile, ID: oid.ID{content}}
+	return trees.File{Path: "a", Mode: object.ModeFile, ID: oid.ID{content}}
 }
 
 func TestDivisionSavesTheUsersLatestVersionLast(t *testing.T) {
@@ -108,22 +108,22 @@ func TestDivisionSavesTheUsersLatestVersionLast(t *testing.T) {
 	for name, test := range map[string]struct {
 		working                     byte
 		hasMarkers                  bool
-		planned                     *gitrepo.File
+		planned                     *trees.File
 		expectedKept, expectedSaved byte
-		expectedSuperseded          []gitrepo.File
+		expectedSuperseded          []trees.File
 	}{
 		"unresolved":          {ours, false, nil, ours, theirs, nil},
 		"chain prefers other": {ours, false, new(newFile(theirs)), theirs, ours, nil},
-		"saved since":         {resolved, false, nil, ours, resolved, []gitrepo.File{newFile(theirs)}},
-		"conflict markers":    {resolved, true, nil, ours, theirs, []gitrepo.File{newFile(resolved)}},
-		"deleted since":       {0, false, nil, ours, theirs, []gitrepo.File{newFile(0)}},
+		"saved since":         {resolved, false, nil, ours, resolved, []trees.File{newFile(theirs)}},
+		"conflict markers":    {resolved, true, nil, ours, theirs, []trees.File{newFile(resolved)}},
+		"deleted since":       {0, false, nil, ours, theirs, []trees.File{newFile(0)}},
 	} {
 		var division Division
 		division.AddFile(ConflictedFile{
 			LocalVersions: snapshot.LocalVersions{Committed: newFile(ours), Working: newFile(test.working)},
 			Unmerged:      &snapshot.UnmergedFile{Ours: newFile(ours), Theirs: newFile(theirs)}, Planned: test.planned, HasMarkers: test.hasMarkers,
 		})
-		expected := Division{Kept: []gitrepo.File{newFile(test.expectedKept)}, Saved: []gitrepo.File{newFile(test.expectedSaved)}, Superseded: test.expectedSuperseded}
+		expected := Division{Kept: []trees.File{newFile(test.expectedKept)}, Saved: []trees.File{newFile(test.expectedSaved)}, Superseded: test.expectedSuperseded}
 		require.Equal(t, expected, division, name)
 	}
 }
@@ -135,13 +135,13 @@ func TestDivisionLosesNoContentThatOnlyTheDiskOrTheIndexHas(t *testing.T) {
 			LocalVersions: snapshot.LocalVersions{Committed: files.Draw(t, "committed"), Staged: files.Draw(t, "staged"), Working: files.Draw(t, "working")},
 			Picked:        rapid.Ptr(files, true).Draw(t, "picked"), Planned: rapid.Ptr(files, true).Draw(t, "planned"), HasMarkers: rapid.Bool().Draw(t, "markers"),
 		}
-		recoverable := []gitrepo.File{newFile(0), file.Committed}
+		recoverable := []trees.File{newFile(0), file.Committed}
 		if rapid.Bool().Draw(t, "unmerged") {
 			file.Unmerged = &snapshot.UnmergedFile{Ours: files.Draw(t, "ours"), Theirs: files.Draw(t, "theirs")}
 			recoverable = append(recoverable, file.Unmerged.Ours, file.Unmerged.Theirs)
 		}
 		var division Division
 		division.AddFile(file)
-		require.Subset(t, slices.Concat(recoverable, division.Kept, division.Saved, division.Superseded, division.Staged), []gitrepo.File{file.Working, file.Staged})
+		require.Subset(t, slices.Concat(recoverable, division.Kept, division.Saved, division.Superseded, division.Staged), []trees.File{file.Working, file.Staged})
 	})
 }

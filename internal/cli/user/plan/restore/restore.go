@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -45,7 +45,7 @@ func (o Options) BuildCommand() advice.Script {
 // Write is one file that a restore writes.
 type Write struct {
 	// Version is absent if the restore deletes path.
-	Version gitrepo.File
+	Version trees.File
 	Path    string
 	// Replaced are the links that version lacks, oldest first.
 	Replaced []api.Link
@@ -159,7 +159,7 @@ func (w Write) ListReplacedLinks(head api.Link, origin Origin) []api.Link {
 // LosesLocalChange reports whether writing the blob newID replaces an uncommitted version of local. isChanged is
 // false for a file that is absent only because of the sparse checkout.
 func LosesLocalChange(local snapshot.LocalVersions, newID oid.ID, isChanged bool) bool {
-	isLost := func(version gitrepo.File) bool { return version.ID != newID && version.ID != local.Committed.ID }
+	isLost := func(version trees.File) bool { return version.ID != newID && version.ID != local.Committed.ID }
 	isOutsideCone := local.Working.IsAbsent() && !isChanged
 	return (isLost(local.Working) && !isOutsideCone) || (local.HasStagedOnlyEdit() && isLost(local.Staged))
 }

@@ -8,18 +8,18 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
 // newFile returns an absent file for content 0.
-func newFile(path string, content byte) gitrepo.File {
+func newFile(path string, content byte) trees.File {
 	if content == 0 {
-		return gitrepo.File{Path: path}
+		return trees.File{Path: path}
 	}
-	return gitrepo.File{Path: path, Mode: object.ModeFile, ID: oid.ID{content}}
+	return trees.File{Path: path, Mode: object.ModeFile, ID: oid.ID{content}}
 }
 
 // newLink returns a delete for content 0. Links with the same revision number are of one commit.

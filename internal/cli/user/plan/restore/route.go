@@ -6,7 +6,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/cli/user/connection"
-	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -16,7 +16,7 @@ const MaxTracedSteps = 1000
 // Origin is the nearest ancestor of a version that is at a live link.
 type Origin struct {
 	Commit oid.ID
-	File   gitrepo.File
+	File   trees.File
 	// Index is that of the link, or api.OffChain if the version precedes the chain or isBaseUnknown is set.
 	Index int
 	// IsAncestor has the contents from the version back to file.
