@@ -4,6 +4,7 @@ package lfstransfer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -110,6 +111,8 @@ func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (off
 		for _, request := range batch {
 			if action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); err != nil {
 				refusal = cmp.Or(refusal, err)
+			} else if action.Href == "" {
+				refusal = cmp.Or(refusal, fmt.Errorf("the batch reply has no download of LFS object %s", request.Pointer.OID))
 			} else {
 				offered, actions = append(offered, request), append(actions, action)
 			}
