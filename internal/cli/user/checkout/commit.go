@@ -3,16 +3,14 @@ package checkout
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -63,36 +61,22 @@ func CommitChanges(ctx context.Context, repo *gitrepo.Repository, changes []snap
 	}
 	staged, err := snapshot.DiffIndex(repo, index)
 	staged = slices.DeleteFunc(staged, func(difference gitindex.Difference) bool { return difference.Staged.IntentToAdd })
+	var selected []trees.File
 	var unselected []gitindex.Entry
 	for _, difference := range staged {
-		if difference.Committed.SkipWorktree = false; !isSelected(difference.Staged.Path) {
+		if difference.Committed.SkipWorktree = false; isSelected(difference.Staged.Path) {
+			selected = append(selected, snapshot.GetFile(difference.Staged))
+		} else {
 			unselected = append(unselected, difference.Committed)
 		}
 	}
-	if err != nil || len(unselected) == len(staged) {
+	if err != nil || len(selected) == 0 {
 		return err
 	}
-	git := repo.Git
-	if len(unselected) > 0 {
-		// "git commit PATHS" would take the working files, even one that the user has removed from the index.
-		directory, err := os.MkdirTemp("", "git-causal-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-		if index, err = index.Replace(unselected, repo.Objects.ReadTree); err != nil {
-			return err
-		}
-		if err := index.WriteCopy(filepath.Join(directory, "index")); err != nil {
-			return err
-		}
-		git = git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index"), worktree.SkipVariable+"=1")
+	if needsGitCommit(repo) {
+		return runGitCommit(ctx, repo, index, unselected, message)
 	}
-	if err := git.Run(ctx, "commit", "--quiet", "--message="+message); err != nil {
-		return err
-	}
-	repo.Head, err = repo.ResolveCommit(ctx, "HEAD")
-	return err
+	return writeCommit(ctx, repo, selected, message)
 }
 
 // StagePaths gives the index the working tree's version of each of paths.

@@ -38,14 +38,6 @@ type Connection struct {
 	Early       earlyReads
 	// LocalGit is the repository's runner without the settings of one replica.
 	LocalGit gitcli.Runner
-	// ParentScope is set if a submit could not register its new branch. It is the argument of api.PushOptionParentScope.
-	ParentScope string
-	// UploadedCommit is the last commit whose LFS objects were uploaded.
-	UploadedCommit oid.ID
-	// FullReplicaURLs have refused a write of this command because of their disks.
-	FullReplicaURLs []string
-	// ReleaseMessages are the server's messages for the last push with api.PushOptionUnlock.
-	ReleaseMessages []string
 	// HasCheckedMissingWork reports that the command has told the user of missing work itself.
 	HasCheckedMissingWork bool
 

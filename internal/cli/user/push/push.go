@@ -27,6 +27,15 @@ import (
 
 // Pusher pushes to the replica that answered last.
 type Pusher struct {
+	// ParentScope is set if a submit could not register its new branch. It is the argument of api.PushOptionParentScope.
+	ParentScope string
+	// UploadedCommit is the commit whose LFS objects were uploaded for the next push.
+	UploadedCommit oid.ID
+	// ReleaseMessages are the server's messages for the last push with api.PushOptionUnlock.
+	ReleaseMessages []string
+	// fullReplicaURLs have refused a write because of their disks.
+	fullReplicaURLs []string
+
 	repo     *gitrepo.Repository
 	server   *connection.Connection
 	store    *localstate.Store
@@ -59,27 +68,27 @@ func refuseFailedUpload(cause error) *api.Refusal {
 
 // UploadObjects uploads the LFS objects that the next push, of commit, needs.
 func (p *Pusher) UploadObjects(ctx context.Context, commit oid.ID) error {
-	return runWithDiskFailover(ctx, p.server, p.reporter, func() error { return p.uploadToReplica(ctx, commit) })
+	return p.runWithDiskFailover(ctx, func() error { return p.uploadToReplica(ctx, commit) })
 }
 
 // runWithDiskFailover repeats write at the next replica that has a majority, while it is refused by a full disk.
-func runWithDiskFailover(ctx context.Context, server *connection.Connection, reporter notice.Reporter, write func() error) error {
-	err := write()
+func (p *Pusher) runWithDiskFailover(ctx context.Context, write func() error) error {
+	server, err := p.server, write()
 	for _, replicaURL := range server.Remote.ReplicaURLs {
 		if !api.IsDiskFull(err) {
 			break
 		}
 		fullURL := server.GetReplicaURL()
-		server.FullReplicaURLs = append(server.FullReplicaURLs, fullURL)
-		if slices.Contains(server.FullReplicaURLs, replicaURL) {
+		p.fullReplicaURLs = append(p.fullReplicaURLs, fullURL)
+		if slices.Contains(p.fullReplicaURLs, replicaURL) {
 			continue
 		}
 		server.PreferReplica(replicaURL)
-		if status, _ := server.GetStatus(ctx); !status.HasQuorum || slices.Contains(server.FullReplicaURLs, server.GetReplicaURL()) {
+		if status, _ := server.GetStatus(ctx); !status.HasQuorum || slices.Contains(p.fullReplicaURLs, server.GetReplicaURL()) {
 			server.PreferReplica(fullURL)
 			continue
 		}
-		notice.NotifyInfo(reporter, "The disk of "+fullURL+" is full, so this goes to "+server.GetReplicaURL()+". Tell an admin.")
+		notice.NotifyInfo(p.reporter, "The disk of "+fullURL+" is full, so this goes to "+server.GetReplicaURL()+". Tell an admin.")
 		err = write()
 	}
 	return err
@@ -91,25 +100,25 @@ func (p *Pusher) uploadToReplica(ctx context.Context, commit oid.ID) error {
 	if err := p.tracker.GetCache().Upload(ctx, commit); err != nil {
 		return cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseFailedUpload(err))
 	}
-	p.server.UploadedCommit = commit
+	p.UploadedCommit = commit
 	return nil
 }
 
 // Push sends request to the replica that answered last, and returns the revision
 // that the commit became.
 func (p *Pusher) Push(ctx context.Context, request gittransfer.PushRequest) (revision oid.ID, err error) {
-	err = runWithDiskFailover(ctx, p.server, p.reporter, func() (err error) { revision, err = p.pushToReplica(ctx, request); return err })
+	err = p.runWithDiskFailover(ctx, func() (err error) { revision, err = p.pushToReplica(ctx, request); return err })
 	return revision, err
 }
 
 func (p *Pusher) pushToReplica(ctx context.Context, request gittransfer.PushRequest) (oid.ID, error) {
 	p.server.FollowReplica()
-	if !request.IsCarry && request.Commit != p.server.UploadedCommit {
+	if !request.IsCarry && request.Commit != p.UploadedCommit {
 		if err := p.uploadToReplica(ctx, request.Commit); err != nil {
 			return oid.Zero, err
 		}
 	}
-	p.server.UploadedCommit = oid.Zero // A repeated push may reach another replica.
+	p.UploadedCommit = oid.Zero // A repeated push may reach another replica.
 	result, err := pushUntilAdmitted(ctx, p.repo, p.reporter, request)
 	if err != nil {
 		return oid.Zero, cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseAbsentVersions(ctx, p.repo, p.server, request.Commit), advice.Refuse(api.CodeOutcomeUnknown,
@@ -123,7 +132,7 @@ func (p *Pusher) pushToReplica(ctx context.Context, request gittransfer.PushRequ
 	// The command's own result names the released locks, and a scope that it asked for.
 	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix, api.VersionPrefix, api.AcknowledgedPrefix)
 	if slices.Contains(request.Options, api.PushOptionUnlock) {
-		p.server.ReleaseMessages = result.Messages
+		p.ReleaseMessages = result.Messages
 	}
 	if slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") }) {
 		reportedPrefixes = append(reportedPrefixes, api.CreatedScopePrefix)
@@ -190,8 +199,8 @@ func (p *Pusher) PushToBranch(ctx context.Context, branch api.Branch, request gi
 	request.Ref = api.SubmitRefPrefix + branch.Name
 	if branch.Tip == "" {
 		request.Ref = api.BranchRefPrefix + branch.Name
-		if p.server.ParentScope != "" {
-			request.Options = append(slices.Clip(request.Options), api.PushOptionParentScope+"="+p.server.ParentScope)
+		if p.ParentScope != "" {
+			request.Options = append(slices.Clip(request.Options), api.PushOptionParentScope+"="+p.ParentScope)
 		}
 		if err := p.detector.RefuseLostScope(ctx, branch); err != nil {
 			return oid.Zero, err

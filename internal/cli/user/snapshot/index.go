@@ -192,10 +192,15 @@ func RunIndexHook(ctx context.Context, repo *gitrepo.Repository, isCheckout bool
 	_ = RunHook(ctx, repo, worktree.HookName, map[bool]string{false: "0", true: "1"}[isCheckout], "0")
 }
 
-// RunHook runs the hook name, unless it can only be one that does nothing here.
+// MayHaveHook returns false if the hook name is absent, or can only be one that does nothing here.
+func MayHaveHook(repo *gitrepo.Repository, name string) bool {
+	return repo.Config.Get("core.hookspath") != "" || repo.Config.HasSection("hook") ||
+		!worktree.IsRedundantHook(filepath.Join(repo.CommonDirectory, "hooks", name))
+}
+
+// RunHook runs the hook name, if MayHaveHook.
 func RunHook(ctx context.Context, repo *gitrepo.Repository, name string, arguments ...string) error {
-	if repo.Config.Get("core.hookspath") == "" && !repo.Config.HasSection("hook") &&
-		worktree.IsRedundantHook(filepath.Join(repo.CommonDirectory, "hooks", name)) {
+	if !MayHaveHook(repo, name) {
 		return nil
 	}
 	return repo.Git.Run(ctx, append([]string{"hook", "run", "--ignore-missing", name, "--"}, arguments...)...)

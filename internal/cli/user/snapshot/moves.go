@@ -142,12 +142,20 @@ func ListMoves(ctx context.Context, repo *gitrepo.Repository, differences []gitr
 	return detectMoves(ctx, repo, differences, nil)
 }
 
-// ListUncommittedMoves takes the change of an unmerged file from the index. It finds none during a merge, whose
-// changes are the other branch's.
+// ListUncommittedMoves is ListMovesAmong for a new scan of the working tree.
 func ListUncommittedMoves(ctx context.Context, repo *gitrepo.Repository) (Moves, error) {
 	changes, err := ListChanges(ctx, repo)
-	if err != nil || len(changes) < 2 || !repo.GetMergeHead().IsZero() {
+	if err != nil {
 		return nil, err
+	}
+	return ListMovesAmong(ctx, repo, changes)
+}
+
+// ListMovesAmong returns the moves in changes, a result of ListChanges. It takes the change of an unmerged file
+// from the index. It finds none during a merge, whose changes are the other branch's.
+func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Change) (Moves, error) {
+	if len(changes) < 2 || !repo.GetMergeHead().IsZero() {
+		return nil, nil
 	}
 	unmerged, err := ListUnmerged(ctx, repo)
 	if err != nil {

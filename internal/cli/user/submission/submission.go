@@ -44,7 +44,8 @@ type Planner struct {
 	tracker *branches.Tracker
 	locker  *locking.Locker
 	manager *privatebranch.Manager
-	pusher  *push.Pusher
+	// Pusher lands the submission.
+	Pusher *push.Pusher
 }
 
 // NewPlanner does no I/O.
@@ -54,7 +55,7 @@ func NewPlanner(repo *gitrepo.Repository, server *connection.Connection, store *
 		tracker: branches.NewTracker(repo, server, reporter),
 		locker:  locking.NewLocker(repo, server, store, reporter),
 		manager: privatebranch.NewManager(repo, server, store, reporter),
-		pusher:  push.NewPusher(repo, server, store, reporter),
+		Pusher:  push.NewPusher(repo, server, store, reporter),
 	}
 }
 

@@ -52,11 +52,14 @@ func (s *submitter) commitForSubmit(ctx context.Context, options commandline.Sub
 	}
 	filter, isOtherSpelling := selection.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
 	isSelected := func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) }
-	changes, err := snapshot.ListChanges(ctx, s.repo)
+	s.storeLikelyEdits(ctx, selectors)
+	// The other half of a move can be anywhere, so even one named file needs the whole scan.
+	allChanges, err := snapshot.ListChanges(ctx, s.repo)
 	if err != nil {
 		return err
 	}
-	if changes, err = s.removeUnchosenFlaggedEdits(changes, selectors); err != nil {
+	changes, err := s.removeUnchosenFlaggedEdits(slices.Clone(allChanges), selectors)
+	if err != nil {
 		return err
 	}
 	if changes, err = privatebranch.RemoveUneditedCarries(ctx, s.repo, changes, selectors); err != nil {
@@ -68,7 +71,7 @@ func (s *submitter) commitForSubmit(ctx context.Context, options commandline.Sub
 	if isSelected, err = filestate.SelectDirectorySidecars(s.repo, changes, isSelected); err != nil {
 		return err
 	}
-	if err := refuseHalfMove(ctx, s.repo, options, changes, isSelected); err != nil {
+	if err := refuseHalfMove(ctx, s.repo, options, allChanges, changes, isSelected); err != nil {
 		return err
 	}
 	if err := refuseReplacedFiles(s.repo, options, changes, isSelected); err != nil {
@@ -87,6 +90,22 @@ func (s *submitter) commitForSubmit(ctx context.Context, options commandline.Sub
 	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, changes, options.Message, isSelected))
 }
 
+// storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not
+// read a large one that staging must read again. Staging reports any error.
+func (s *submitter) storeLikelyEdits(ctx context.Context, selectors []pathspec.Selector) {
+	var paths []string
+	for _, selector := range selectors {
+		if selector.Kind == pathspec.KindFile {
+			paths = append(paths, selector.Path)
+		}
+	}
+	if len(selectors) == 0 {
+		held, _ := lockset.ReadHeldLocks(s.repo, s.server, s.store)
+		paths = sliceutil.MapSlice(held, lockset.GetLockPath)
+	}
+	_, _ = snapshot.ExamineFiles(ctx, s.repo, paths, true)
+}
+
 // removeUnchosenFlaggedEdits removes the edits that the user has hidden from Git, unless the file is named or locked.
 func (s *submitter) removeUnchosenFlaggedEdits(changes []snapshot.Change, selectors []pathspec.Selector) ([]snapshot.Change, error) {
 	if !slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsFlagged }) {
@@ -102,12 +121,13 @@ func (s *submitter) removeUnchosenFlaggedEdits(changes []snapshot.Change, select
 // refuseHalfMove refuses paths that select one half of an uncommitted move. Alone,
 // the old path would remove the asset from the branch, and the new one would fork it.
 func refuseHalfMove(
-	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change, isSelected func(path string) bool,
+	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions,
+	allChanges, eligibleChanges []snapshot.Change, isSelected func(path string) bool,
 ) error {
-	if !slices.ContainsFunc(changes, func(change snapshot.Change) bool { return !isSelected(change.Path) }) {
+	if !slices.ContainsFunc(eligibleChanges, func(change snapshot.Change) bool { return !isSelected(change.Path) }) {
 		return nil
 	}
-	moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+	moves, err := snapshot.ListMovesAmong(ctx, repo, allChanges)
 	if err != nil {
 		return err
 	}

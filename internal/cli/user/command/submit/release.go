@@ -3,8 +3,6 @@ package submit
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -18,25 +16,18 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	submitplan "causal.example/causal/internal/cli/user/plan/submit"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
-// releasePlan says which locks a submit releases.
+// releasePlan is a submitplan.Release with what the command must report and watch.
 type releasePlan struct {
-	// locks are those of the files that unpushed commits change, and that have
-	// no uncommitted or stashed changes.
-	locks []api.Lock
-	// isInPush reports that the push itself can release them: it releases every
-	// file that it changes.
-	isInPush bool
-	// hasUncommitted reports uncommitted changes to a locked file.
-	hasUncommitted bool
-	// uncommittedCount counts the files with uncommitted changes, locked or not.
-	uncommittedCount int
+	submitplan.Release
 	// notices say why the submit keeps the lock of a pushed file.
 	notices advice.Message
 	// isSaved reports whether the file of one of locks has been written since the plan was made.
@@ -59,40 +50,39 @@ func (s *submitter) planRelease(
 	if err != nil {
 		return releasePlan{}, err
 	}
-	plan := releasePlan{isInPush: !keepsLocks && !mayCarryHeldFile && len(stashed) == 0}
-	for _, file := range files {
-		if file.Change == changeset.ChangeUncommitted {
-			plan.uncommittedCount++
-		}
-	}
-	for _, lock := range locks {
+	candidates := sliceutil.MapSlice(locks, func(lock api.Lock) submitplan.Candidate {
 		keys := sliceutil.MapSlice(lockset.ListLockedPaths(lock), filekey.FromPath)
-		isPublished := slices.ContainsFunc(keys, func(key filekey.Key) bool {
-			return !submitted.IsOmitted(key) && (files[key].Change == changeset.ChangeUnpushed || isPushed[key] || submitted.IsPublished[key])
-		})
-		switch {
-		case lockset.IsHeldElsewhere(s.server, &lock):
-		case lockset.HasUncommittedChange(files, lock):
-			plan.isInPush, plan.hasUncommitted = false, true
-		case stashed[lock.ID].Commands == nil && !keepsLocks && isPublished:
-			plan.locks = append(plan.locks, lock)
+		return submitplan.Candidate{
+			Lock: lock, IsHeldElsewhere: lockset.IsHeldElsewhere(s.server, &lock),
+			HasUncommittedChange: lockset.HasUncommittedChange(files, lock), HasStashedEdit: stashed[lock.ID].Commands != nil,
+			IsPublished: slices.ContainsFunc(keys, func(key filekey.Key) bool {
+				return !submitted.IsOmitted(key) && (files[key].Change == changeset.ChangeUnpushed || isPushed[key] || submitted.IsPublished[key])
+			}),
 		}
-	}
-	plan.isSaved = checkout.TrackSaves(s.repo, sliceutil.MapSlice(lockset.ExpandLocks(plan.locks), lockset.GetLockPath))
+	})
+	plan := releasePlan{Release: submitplan.DecideRelease(candidates, keepsLocks, mayCarryHeldFile)}
+	plan.isSaved = checkout.TrackSaves(s.repo, sliceutil.MapSlice(lockset.ExpandLocks(plan.Locks), lockset.GetLockPath))
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
+}
+
+// addLockedChanges adds to files the uncommitted changes that locks cover.
+func addLockedChanges(ctx context.Context, repo *gitrepo.Repository, files changeset.LocalFiles, locks []api.Lock) error {
+	changes, err := snapshot.ListChangesAt(ctx, repo, sliceutil.MapSlice(lockset.ExpandLocks(locks), lockset.GetLockPath))
+	files.AddChanges(changes)
+	return err
 }
 
 // keepEditedLocks removes from plan the locks of the files that were saved, stashed or committed
 // during a transfer. plannedHead is the commit that the command has last seen as HEAD.
 func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releasePlan, plannedHead oid.ID) error {
-	if len(plan.locks) == 0 {
+	if len(plan.Locks) == 0 {
 		return nil
 	}
 	edited := changeset.LocalFiles{}
-	if err := edited.AddUncommitted(ctx, repo); err != nil {
+	if err := addLockedChanges(ctx, repo, edited, plan.Locks); err != nil {
 		return err
 	}
-	stashed, err := filestate.FindStashedEdits(ctx, repo, plan.locks)
+	stashed, err := filestate.FindStashedEdits(ctx, repo, plan.Locks)
 	if err != nil {
 		return err
 	}
@@ -102,35 +92,25 @@ func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releas
 	}
 	committedPaths, err := repo.ListDifferentPaths(ctx, plannedHead, tip)
 	isCommitted := pathspec.MatchFiles(committedPaths)
-	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
-		isEdited := lockset.HasUncommittedChange(edited, lock) || stashed[lock.ID].Commands != nil || slices.ContainsFunc(lockset.ListLockedPaths(lock), isCommitted)
-		if isEdited {
-			plan.isInPush = false
-			plan.notices = append(plan.notices, explain.FormatName(lock.Path)+" was changed during the submit, so you keep its lock.")
-		}
-		return isEdited
-	})
+	for _, lock := range plan.Keep(func(lock api.Lock) bool {
+		return lockset.HasUncommittedChange(edited, lock) || stashed[lock.ID].Commands != nil || slices.ContainsFunc(lockset.ListLockedPaths(lock), isCommitted)
+	}) {
+		plan.notices = append(plan.notices, explain.FormatName(lock.Path)+" was changed during the submit, so you keep its lock.")
+	}
 	return err
 }
 
 // keepLocksOfOtherBranches removes from plan the locks of the files that another local branch has edited too.
 func (s *submitter) keepLocksOfOtherBranches(ctx context.Context, plan *releasePlan) error {
-	branches, err := s.checker.FindBranchesWithEdits(ctx, plan.locks, func(ctx context.Context, edit filestate.BranchEdit) (bool, error) {
+	branches, err := s.checker.FindBranchesWithEdits(ctx, plan.Locks, func(ctx context.Context, edit filestate.BranchEdit) (bool, error) {
 		return filestate.IsDivergentEdit(ctx, s.repo, edit)
 	})
-	for _, lock := range plan.locks {
-		if branch := branches[filekey.FromPath(lock.Path)]; branch != "" {
-			plan.isInPush = false
-			plan.notices = append(plan.notices,
-				"Your branch "+explain.FormatName(branch)+" has another unpushed edit of "+
-					explain.FormatName(lock.Path)+", so you keep its lock.",
-				advice.NewRemedy("If you still need that edit, continue there", advice.Run("git switch", branch), advice.Run("git causal status")),
-			)
-		}
+	for _, lock := range plan.Keep(func(lock api.Lock) bool { return branches[filekey.FromPath(lock.Path)] != "" }) {
+		branch := branches[filekey.FromPath(lock.Path)]
+		plan.notices = append(plan.notices,
+			"Your branch "+explain.FormatName(branch)+" has another unpushed edit of "+explain.FormatName(lock.Path)+", so you keep its lock.",
+			advice.NewRemedy("If you still need that edit, continue there", advice.Run("git switch", branch), advice.Run("git causal status")))
 	}
-	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
-		return branches[filekey.FromPath(lock.Path)] != ""
-	})
 	return err
 }
 
@@ -147,7 +127,7 @@ func findPushedFiles(
 
 func (p releasePlan) listPushOptions(overwrites bool) []string {
 	var options []string
-	if p.isInPush {
+	if p.IsInPush {
 		options = append(options, api.PushOptionUnlock)
 	}
 	if overwrites {
@@ -156,33 +136,15 @@ func (p releasePlan) listPushOptions(overwrites bool) []string {
 	return options
 }
 
-// pushRelease is the server's report of a push's releases. version is 0 if there was none.
-type pushRelease struct {
-	lockCount, version uint64
-}
-
-func parsePushRelease(messages []string) (release pushRelease) {
-	for _, message := range messages {
-		// A malformed number gives 0.
-		if text, isCount := strings.CutPrefix(message, api.ReleasedPrefix); isCount {
-			release.lockCount, _ = strconv.ParseUint(text, 10, 64)
-		} else if text, isVersion := strings.CutPrefix(message, api.VersionPrefix); isVersion {
-			release.version, _ = strconv.ParseUint(text, 10, 64)
-		}
-	}
-	return release
-}
-
 // releasePlanned sends no request if the push has released exactly as many locks as plan has.
 func (s *submitter) releasePlanned(ctx context.Context, plan releasePlan) error {
-	release := parsePushRelease(s.server.ReleaseMessages)
-	s.server.ReleaseMessages = nil
-	if !plan.isInPush || release.version == 0 || release.lockCount != uint64(len(plan.locks)) {
-		return s.reconciler.ReleaseOwnLocks(ctx, plan.locks)
+	version := plan.FindReleasedVersion(s.pusher.ReleaseMessages)
+	if version == 0 {
+		return s.reconciler.ReleaseOwnLocks(ctx, plan.Locks)
 	}
 	return s.store.UpdateLedger(func(ledger *localstate.Ledger) {
-		ledger.SeenVersion = release.version
-		for _, lock := range plan.locks {
+		ledger.SeenVersion = version
+		for _, lock := range plan.Locks {
 			delete(ledger.Held, lock.ID)
 		}
 	})
@@ -197,7 +159,7 @@ func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan re
 		return push.ReportFailedUpdate(ctx, s.reporter, result.Revision, err)
 	}
 	var err error
-	if !plan.isInPush {
+	if !plan.IsInPush {
 		err = keepEditedLocks(ctx, s.repo, &plan, s.repo.Head)
 	}
 	if err == nil {
@@ -209,16 +171,16 @@ func (s *submitter) finishRelease(ctx context.Context, locks []api.Lock, plan re
 		}
 	}
 	switch {
-	case err == nil || plan.isInPush:
-		result.Released = append(result.Released, plan.locks...)
+	case err == nil || plan.IsInPush:
+		result.Released = append(result.Released, plan.Locks...)
 	case connection.IsOffline(err):
-		result.Queued = append(result.Queued, plan.locks...)
+		result.Queued = append(result.Queued, plan.Locks...)
 	default:
-		plan.locks = nil // The release is not confirmed, so the locks count as kept.
+		plan.Locks = nil // The release is not confirmed, so the locks count as kept.
 	}
 	notice.NotifyInfo(s.reporter, plan.notices)
 	isReleased := map[string]bool{}
-	for _, lock := range plan.locks {
+	for _, lock := range plan.Locks {
 		isReleased[lock.ID] = true
 	}
 	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
@@ -234,7 +196,7 @@ func (s *submitter) relockSavedFiles(ctx context.Context, plan releasePlan, resu
 		return nil
 	}
 	edited := changeset.LocalFiles{}
-	if err := edited.AddUncommitted(ctx, s.repo); err != nil {
+	if err := addLockedChanges(ctx, s.repo, edited, saved); err != nil {
 		return err
 	}
 	for _, released := range saved {

@@ -55,6 +55,7 @@ type submitter struct {
 }
 
 func newSubmitter(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *submitter {
+	planner := submission.NewPlanner(repo, server, store, reporter)
 	return &submitter{
 		repo: repo, server: server, store: store, reporter: reporter,
 		tracker:    branches.NewTracker(repo, server, reporter),
@@ -64,8 +65,8 @@ func newSubmitter(repo *gitrepo.Repository, server *connection.Connection, store
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 		detector:   lostwork.NewDetector(repo, server, store, reporter),
 		manager:    privatebranch.NewManager(repo, server, store, reporter),
-		pusher:     push.NewPusher(repo, server, store, reporter),
-		planner:    submission.NewPlanner(repo, server, store, reporter),
+		pusher:     planner.Pusher,
+		planner:    planner,
 	}
 }
 
@@ -103,6 +104,14 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
 	}
+	// background has the work that overlaps the requests and the checkout.
+	var background sync.WaitGroup
+	defer background.Wait()
+	if options.Message != "" && s.repo.Config.Get("maintenance.auto") != "false" {
+		// "git commit" does this. Nothing else packs the objects of a clone in which only these commands run.
+		git := s.repo.Git
+		background.Go(func() { _ = git.Run(ctx, "maintenance", "run", "--auto", "--quiet") })
+	}
 	// A replica without a majority still takes a push of mergeable files.
 	own, err := s.reconciler.Connect(ctx)
 	isCutOff := api.GetCode(err) == api.CodeNoQuorum
@@ -115,9 +124,9 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 	}
 	locks := slices.DeleteFunc(own.Locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
 	result.Waiters = own.Waiters.SelectLocks(locks)
-	submitted, err := s.findUnsubmittedWork(ctx, branch, options)
+	submitted, err := s.findUnsubmittedWork(ctx, branch, locks, options)
 	if err == nil && submitted.Commit == s.repo.BaseRevision {
-		submitted, err = s.verifyEmptySubmission(ctx, submitted, options, isCutOff)
+		submitted, err = s.verifyEmptySubmission(ctx, submitted, locks, options, isCutOff)
 	}
 	if err != nil {
 		return result, err
@@ -132,18 +141,17 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 		if submission.RecordSubmitOutcome(s.repo, options, err); err != nil {
 			return result, err
 		}
-		// What the server has left to do overlaps the checkout and the release.
-		var background sync.WaitGroup
-		defer background.Wait()
 		if err := s.followSubmit(ctx, submitted, revision, &background); err != nil {
 			if err := push.ReportFailedUpdate(ctx, s.reporter, result.Revision, err); err != nil {
 				return result, err
 			}
 		}
-	case plan.hasUncommitted:
+	case plan.HasUncommittedChange:
 		return result, advice.Refuse(refusal.CodeUsage, "Your changes are not committed, so there is nothing to push.", commandline.CommitRemedy)
-	case plan.uncommittedCount > 0:
-		notice.NotifyInfo(s.reporter, fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commandline.CommitRemedy)
+	default:
+		if err := s.reportUncommittedFiles(ctx); err != nil {
+			return result, err
+		}
 	}
 	if result.Revision == "" {
 		if err := s.planner.FinishEmptySubmit(ctx, submitted); err != nil {
@@ -157,11 +165,39 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 	return result, s.finishRelease(ctx, locks, plan, &result)
 }
 
+// reportUncommittedFiles follows a submit that had nothing to push.
+func (s *submitter) reportUncommittedFiles(ctx context.Context) error {
+	files := changeset.LocalFiles{}
+	err := files.AddUncommitted(ctx, s.repo)
+	if err == nil && len(files) > 0 {
+		notice.NotifyInfo(s.reporter, fmt.Sprintf("Files with changes that are not committed: %d", len(files)), commandline.CommitRemedy)
+	}
+	return err
+}
+
+// readLocalWork returns the carries and the changes of branch. Without a carry, only the uncommitted changes
+// of the files of locks affect a submit, so no other file is examined.
+func (s *submitter) readLocalWork(ctx context.Context, branch api.Branch, locks []api.Lock) (localcarry.LocalCarries, error) {
+	local, err := localcarry.ReadCarries(ctx, s.repo, s.server, s.store, branch, s.repo.Head)
+	if err == nil {
+		local.Changes, err = changeset.ListUnpushedFiles(ctx, s.repo)
+	}
+	switch {
+	case err != nil:
+		return local, err
+	case len(local.Files) > 0:
+		return local, local.Changes.AddUncommitted(ctx, s.repo)
+	}
+	return local, addLockedChanges(ctx, s.repo, local.Changes, locks)
+}
+
 // findUnsubmittedWork plans the submission of the commits after SharedBase, and sets s.repo.BaseRevision to that.
-func (s *submitter) findUnsubmittedWork(ctx context.Context, branch api.Branch, options commandline.SubmitOptions) (submission.Submission, error) {
+func (s *submitter) findUnsubmittedWork(
+	ctx context.Context, branch api.Branch, locks []api.Lock, options commandline.SubmitOptions,
+) (submission.Submission, error) {
 	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
 	s.repo.BaseRevision = s.repo.SharedBase
-	local, err := localcarry.ReadLocalCarries(ctx, s.repo, s.server, s.store, branch)
+	local, err := s.readLocalWork(ctx, branch, locks)
 	if err == nil {
 		local, err = s.planner.SplitAmendedCarries(ctx, local)
 	}
@@ -177,7 +213,7 @@ func (s *submitter) findUnsubmittedWork(ctx context.Context, branch api.Branch, 
 
 // verifyEmptySubmission plans again if the server's branch lacks s.repo.BaseRevision. The remote-tracking
 // ref does not prove that it has s.repo.BaseRevision, since it can name a provisional push.
-func (s *submitter) verifyEmptySubmission(ctx context.Context, empty submission.Submission, options commandline.SubmitOptions, isCutOff bool) (submission.Submission, error) {
+func (s *submitter) verifyEmptySubmission(ctx context.Context, empty submission.Submission, locks []api.Lock, options commandline.SubmitOptions, isCutOff bool) (submission.Submission, error) {
 	branch, repo := empty.Local.Branch, s.repo
 	if s.repo.BaseRevision.IsZero() || branch.Tip == "" || repo.TrackingTip.IsZero() || branch.Tip == repo.TrackingTip.String() {
 		return empty, nil
@@ -199,7 +235,7 @@ func (s *submitter) verifyEmptySubmission(ctx context.Context, empty submission.
 			return empty, err
 		}
 		if repo.SharedBase != s.repo.BaseRevision {
-			return s.findUnsubmittedWork(ctx, branch, options)
+			return s.findUnsubmittedWork(ctx, branch, locks, options)
 		}
 	}
 	return empty, s.checkUnconfirmedBase(ctx, branch)
@@ -271,7 +307,7 @@ func (s *submitter) pushSubmission(
 	if err := keepEditedLocks(ctx, s.repo, plan, submitted.Local.Tip); err != nil {
 		return oid.Zero, err
 	}
-	plan.isInPush = plan.isInPush && s.server.UploadedCommit == submitted.Commit
+	plan.IsInPush = plan.IsInPush && s.pusher.UploadedCommit == submitted.Commit
 	request = submitted.BuildPushRequest(plan.listPushOptions(options.Overwrite))
 	if !isCutOff && branch.Tip == connection.FormatID(s.repo.BaseRevision) {
 		request.KnownTip = s.repo.BaseRevision
@@ -289,7 +325,7 @@ func (s *submitter) pushSubmission(
 func (s *submitter) registerBranchForSubmit(ctx context.Context) (api.Branch, error) {
 	branch, err := s.tracker.RegisterBranch(ctx)
 	if api.GetCode(err) == api.CodeNoQuorum {
-		s.server.ParentScope, err = push.FindParentScope(ctx, s.repo, s.server)
+		s.pusher.ParentScope, err = push.FindParentScope(ctx, s.repo, s.server)
 		return api.Branch{Name: s.repo.Branch}, err
 	}
 	// The first branch of a repository or of a scope can only be created by a push.
