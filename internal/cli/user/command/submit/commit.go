@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -101,7 +102,7 @@ func (s *submitter) storeLikelyEdits(ctx context.Context, selectors []pathspec.S
 	}
 	if len(selectors) == 0 {
 		held, _ := lockset.ReadHeldLocks(s.repo, s.server, s.store)
-		paths = sliceutil.MapSlice(held, lockset.GetLockPath)
+		paths = slices.Collect(maps.Values(held))
 	}
 	_, _ = snapshot.ExamineFiles(ctx, s.repo, paths, true)
 }
