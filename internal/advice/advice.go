@@ -82,7 +82,10 @@ func (s Script) String() string {
 	for index, arguments := range s {
 		words := make([]string, len(arguments))
 		for wordIndex, argument := range arguments {
-			words[wordIndex] = shellescape.Quote(FormatName(argument))
+			if strings.ContainsFunc(argument, unicode.IsControl) {
+				argument = strconv.Quote(argument) // A command is one line of a message.
+			}
+			words[wordIndex] = shellescape.Quote(argument)
 		}
 		commands[index] = strings.Join(words, " ")
 	}
@@ -109,14 +112,6 @@ func (s Script) HasCommand(words string) bool {
 	return slices.ContainsFunc(s, func(arguments []string) bool {
 		return slices.Equal(arguments[:min(len(arguments), len(prefix))], prefix)
 	})
-}
-
-// FormatName returns a path or branch name as one line of printable text.
-func FormatName(name string) string {
-	if strings.ContainsFunc(name, unicode.IsControl) || !utf8.ValidString(name) {
-		return strconv.Quote(name)
-	}
-	return name
 }
 
 // NewRemedy returns the remedy that runs scripts in order.

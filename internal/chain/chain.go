@@ -130,7 +130,7 @@ type Ledger interface {
 	GetBranch(name string) (Branch, bool, error)
 	// ListBranchTips returns the tips of the existing branches of scope. It is
 	// called only for a fork point that is in several scopes and not on the default
-	// branch, and for the heads that a deletion or a forced update may have stranded.
+	// branch, and for the heads that a deletion or a forced update may have orphaned.
 	ListBranchTips(scope string) ([]oid.ID, error)
 	// GetStanding returns the standing that a Plan last recorded for commit in
 	// scope, or false if there is none.

@@ -112,8 +112,8 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 // CanNameAll reports whether a printed command lists all of paths.
 func CanNameAll(paths []string) bool { return len(paths) <= maxNamedItems }
 
-// DescribeStrandedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
-func DescribeStrandedEdits(branch chain.BranchPlan, edits chain.StrandedEdits, isWholeBranch bool) string {
+// DescribeOrphanedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
+func DescribeOrphanedEdits(branch chain.BranchPlan, edits chain.OrphanedEdits, isWholeBranch bool) string {
 	command, selection := RetractCommand{Branch: edits.Branch}, "them"
 	if !isWholeBranch {
 		command.Paths = edits.Paths[:min(len(edits.Paths), maxNamedItems)]

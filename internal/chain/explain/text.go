@@ -9,7 +9,10 @@ package explain
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/dustin/go-humanize"
@@ -29,7 +32,12 @@ const (
 )
 
 // FormatName returns a path or branch name as one line of printable text.
-func FormatName(name string) string { return advice.FormatName(name) }
+func FormatName(name string) string {
+	if strings.ContainsFunc(name, unicode.IsControl) || !utf8.ValidString(name) {
+		return strconv.Quote(name)
+	}
+	return name
+}
 
 // QuotePaths returns paths as the arguments of a printed command.
 func QuotePaths(paths ...string) string {

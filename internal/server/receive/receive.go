@@ -112,5 +112,5 @@ func (s *Service) pushRefs(ctx context.Context, request evaluation.Request, inpu
 		return nil, err
 	}
 	s.Pushes.FinishPush(ctx, request, attempt)
-	return append(attempt.Messages, s.describeStrandedEdits(ctx, request, attempt.Plan)...), nil
+	return append(attempt.Messages, s.describeOrphanedEdits(ctx, request, attempt.Plan)...), nil
 }

@@ -10,13 +10,17 @@
 package localstate
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
+
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 // formatVersion is the version of both file formats.
@@ -57,4 +61,31 @@ func (s *Store) RunSingleRefresh(refresh func() error) error {
 		return err
 	}
 	return refresh()
+}
+
+// readRecord decodes the file at path into record, unless there is none. version points to the record's format version.
+func readRecord(path string, record any, version *int) error {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	err = json.Unmarshal(encoded, record)
+	if *version > formatVersion {
+		return fmt.Errorf("%s: %w", path, errNewerFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is corrupt; delete it: %w", path, err)
+	}
+	return nil
+}
+
+func writeRecord(path string, record any) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(path, encoded, 0o666)
 }

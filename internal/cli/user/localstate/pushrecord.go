@@ -1,18 +1,12 @@
 package localstate
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -140,22 +134,9 @@ func (s *Store) getPushRecordPath() string { return filepath.Join(s.directory, "
 
 // ReadPushRecord returns the record, which is empty in a new clone.
 func (s *Store) ReadPushRecord() (PushRecord, error) {
-	path, record := s.getPushRecordPath(), PushRecord{Version: formatVersion}
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return record, nil
-	}
-	if err != nil {
-		return record, err
-	}
-	err = json.Unmarshal(encoded, &record)
-	if record.Version > formatVersion {
-		return record, fmt.Errorf("%s: %w", path, errNewerFormat)
-	}
-	if err != nil {
-		return record, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
-	}
-	return record, nil
+	record := PushRecord{Version: formatVersion}
+	err := readRecord(s.getPushRecordPath(), &record, &record.Version)
+	return record, err
 }
 
 // UpdatePushRecord applies modify to the stored record atomically.
@@ -172,10 +153,6 @@ func (s *Store) UpdatePushRecord(modify func(*PushRecord)) error {
 		record.Retracts = slices.DeleteFunc(record.Retracts, func(retract Retract) bool {
 			return !retract.IsLost && time.Since(retract.Time) > recordRetention
 		})
-		encoded, err := json.Marshal(record)
-		if err != nil {
-			return err
-		}
-		return atomicfile.WriteFile(s.getPushRecordPath(), encoded, 0o666)
+		return writeRecord(s.getPushRecordPath(), record)
 	})
 }

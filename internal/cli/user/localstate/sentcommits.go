@@ -1,15 +1,10 @@
 package localstate
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -46,21 +41,11 @@ func (s *Store) SetLandedCommit(branch string, landed oid.ID) error {
 
 func (s *Store) readSentCommits() (sentCommits, error) {
 	path, record := s.getSentCommitsPath(), sentCommits{Version: formatVersion, Branches: map[string][]oid.ID{}}
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return record, nil
+	err := readRecord(path, &record, &record.Version)
+	if err == nil && record.Branches == nil {
+		err = fmt.Errorf("%s is corrupt; delete it", path)
 	}
-	if err != nil {
-		return record, err
-	}
-	err = json.Unmarshal(encoded, &record)
-	if record.Version > formatVersion {
-		return record, fmt.Errorf("%s: %w", path, errNewerFormat)
-	}
-	if err != nil || record.Branches == nil {
-		return record, fmt.Errorf("%s is corrupt; delete it", path)
-	}
-	return record, nil
+	return record, err
 }
 
 func (s *Store) updateSentCommits(branch string, modify func([]oid.ID) []oid.ID) error {
@@ -70,10 +55,6 @@ func (s *Store) updateSentCommits(branch string, modify func([]oid.ID) []oid.ID)
 			return err
 		}
 		record.Branches[branch] = modify(record.Branches[branch])
-		encoded, err := json.Marshal(record)
-		if err != nil {
-			return err
-		}
-		return atomicfile.WriteFile(s.getSentCommitsPath(), encoded, 0o666)
+		return writeRecord(s.getSentCommitsPath(), record)
 	})
 }

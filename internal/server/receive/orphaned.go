@@ -11,25 +11,25 @@ import (
 	"causal.example/causal/internal/server/query"
 )
 
-// strandedGroup is the edits that one update of a push left on no branch.
-type strandedGroup struct {
-	chain.StrandedEdits
+// orphanedGroup is the edits that one update of a push left on no branch.
+type orphanedGroup struct {
+	chain.OrphanedEdits
 	update chain.BranchPlan
 }
 
-// describeStrandedEdits names the edits that the deletions and forced updates in a committed plan leave
+// describeOrphanedEdits names the edits that the deletions and forced updates in a committed plan leave
 // blocking others. The push has succeeded, so a failure here only costs the notice.
-func (s *Service) describeStrandedEdits(ctx context.Context, request evaluation.Request, plan *chain.Plan) (notices []string) {
-	groups, isComplete, err := s.listStrandedGroups(ctx, request, plan)
+func (s *Service) describeOrphanedEdits(ctx context.Context, request evaluation.Request, plan *chain.Plan) (notices []string) {
+	groups, isComplete, err := s.listOrphanedGroups(ctx, request, plan)
 	for index := 0; err == nil && index < min(len(groups), provisional.MaxNotices); index++ {
 		group, isWholeBranch := groups[index], false
 		if !explain.CanNameAll(group.Paths) {
-			isWholeBranch, err = s.isWholeBranch(ctx, request, group.StrandedEdits)
+			isWholeBranch, err = s.isWholeBranch(ctx, request, group.OrphanedEdits)
 		}
-		notices = append(notices, explain.DescribeStrandedEdits(group.update, group.StrandedEdits, isWholeBranch))
+		notices = append(notices, explain.DescribeOrphanedEdits(group.update, group.OrphanedEdits, isWholeBranch))
 	}
 	if err != nil && ctx.Err() == nil {
-		s.Logger.Warn("cannot list the edits that a push stranded", "repository", request.Repository, "error", err)
+		s.Logger.Warn("cannot list the edits that a push orphaned", "repository", request.Repository, "error", err)
 	}
 	if !isComplete || len(groups) > len(notices) {
 		notices = append(notices, "More edits may be left. The web page of unlanded heads lists them.")
@@ -37,10 +37,10 @@ func (s *Service) describeStrandedEdits(ctx context.Context, request evaluation.
 	return notices
 }
 
-// listStrandedGroups stops once it has more than provisional.MaxNotices groups.
-func (s *Service) listStrandedGroups(
+// listOrphanedGroups stops once it has more than provisional.MaxNotices groups.
+func (s *Service) listOrphanedGroups(
 	ctx context.Context, request evaluation.Request, plan *chain.Plan,
-) (groups []strandedGroup, isComplete bool, err error) {
+) (groups []orphanedGroup, isComplete bool, err error) {
 	isRewrite := func(branch chain.BranchPlan) bool { return branch.IsForced || branch.NewTip.IsZero() }
 	if !slices.ContainsFunc(plan.Branches, isRewrite) {
 		return nil, true, nil
@@ -55,10 +55,10 @@ func (s *Service) listStrandedGroups(
 			if !isRewrite(update) {
 				continue
 			}
-			var found []chain.StrandedEdits
-			found, isComplete, err = rules.ListStrandedEdits(update)
+			var found []chain.OrphanedEdits
+			found, isComplete, err = rules.ListOrphanedEdits(update)
 			for _, edits := range found {
-				groups = append(groups, strandedGroup{edits, update})
+				groups = append(groups, orphanedGroup{edits, update})
 			}
 		}
 		return err
@@ -67,7 +67,7 @@ func (s *Service) listStrandedGroups(
 }
 
 // isWholeBranch reports whether edits has every unlanded head that was ever pushed to a branch of that name, in any scope.
-func (s *Service) isWholeBranch(ctx context.Context, request evaluation.Request, edits chain.StrandedEdits) (bool, error) {
+func (s *Service) isWholeBranch(ctx context.Context, request evaluation.Request, edits chain.OrphanedEdits) (bool, error) {
 	heads, _, err := s.Queries.ListUnlandedHeads(ctx, request)
 	heads = slices.DeleteFunc(heads, func(head query.UnlandedHead) bool { return head.Head.Branch != edits.Branch })
 	return err == nil && len(heads) == len(edits.Paths), err

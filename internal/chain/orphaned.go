@@ -8,11 +8,11 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// maxTipLookups bounds the files that ListStrandedEdits reads at the tips of other branches.
+// maxTipLookups bounds the files that ListOrphanedEdits reads at the tips of other branches.
 const maxTipLookups = 250_000
 
-// StrandedEdits are heads that no branch contains, so that they block the whole scope.
-type StrandedEdits struct {
+// OrphanedEdits are heads that no branch contains, so that they block the whole scope.
+type OrphanedEdits struct {
 	// Branch is the branch to which the heads were pushed.
 	Branch string
 	Paths  []string
@@ -30,10 +30,10 @@ type strandSearch struct {
 	lookupCount int
 }
 
-// ListStrandedEdits returns the heads that a committed deletion or forced update took off their last branch. It
+// ListOrphanedEdits returns the heads that a committed deletion or forced update took off their last branch. It
 // reads only the commits that the branch lost, so its cost does not grow with the edited files of the scope.
 // If it reaches maxTipLookups, it omits the remaining files, and isComplete is false.
-func (r Rules) ListStrandedEdits(branch BranchPlan) (groups []StrandedEdits, isComplete bool, err error) {
+func (r Rules) ListOrphanedEdits(branch BranchPlan) (groups []OrphanedEdits, isComplete bool, err error) {
 	scope, err := r.getExistingScope(branch.Scope)
 	if err != nil {
 		return nil, false, err
@@ -48,7 +48,7 @@ func (r Rules) ListStrandedEdits(branch BranchPlan) (groups []StrandedEdits, isC
 	}
 	search := strandSearch{scope: scope, oldTip: branch.OldTip}
 	pathsByBranch := map[string][]string{}
-	var partialEdits []StrandedEdits
+	var partialEdits []OrphanedEdits
 	for ; len(keys) > 0 && search.lookupCount < maxTipLookups; keys = keys[1:] {
 		chain, err := r.openChain(scope, keys[0])
 		if err != nil {
@@ -66,12 +66,12 @@ func (r Rules) ListStrandedEdits(branch BranchPlan) (groups []StrandedEdits, isC
 		case liveCount == 0:
 			pathsByBranch[origin] = append(pathsByBranch[origin], path)
 		default:
-			partialEdits = append(partialEdits, StrandedEdits{origin, []string{path}, edits[liveCount].Revision})
+			partialEdits = append(partialEdits, OrphanedEdits{origin, []string{path}, edits[liveCount].Revision})
 		}
 	}
 	for _, origin := range slices.Sorted(maps.Keys(pathsByBranch)) {
 		slices.Sort(pathsByBranch[origin])
-		groups = append(groups, StrandedEdits{Branch: origin, Paths: pathsByBranch[origin]})
+		groups = append(groups, OrphanedEdits{Branch: origin, Paths: pathsByBranch[origin]})
 	}
 	return append(groups, partialEdits...), len(keys) == 0, nil
 }
