@@ -10,6 +10,7 @@ import (
 // CarryTrailer precedes the revision whose links a commit carries, in its message.
 const CarryTrailer = "Causal-Carry: "
 
+// HasCarryTrailer reports whether message names a carried revision.
 func HasCarryTrailer(message string) bool { return strings.Contains(message, CarryTrailer) }
 
 // AddCarryTrailers returns message with a trailer for each of revisions that has none.
@@ -26,6 +27,7 @@ func AddCarryTrailers(message string, revisions []string) string {
 	return strings.TrimRight(message, "\n") + "\n\n" + trailers.String()
 }
 
+// GetFirst returns the first of ids, or zero if there is none.
 func GetFirst(ids []oid.ID) oid.ID {
 	if len(ids) == 0 {
 		return oid.Zero

@@ -25,6 +25,7 @@ func (repo *Repository) HashFiles(ctx context.Context, paths []string, options .
 	return ReadIDs(ctx, repo.Git.WithInput(input.String()), append([]string{"hash-object", "--stdin-paths"}, options...)...)
 }
 
+// FormatIDLines returns ids as input for Git, one per line.
 func FormatIDLines(ids []oid.ID) string {
 	var lines strings.Builder
 	for _, id := range ids {
@@ -40,6 +41,7 @@ func ListCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...str
 	return ListNewFiles(ctx, git.WithSetting("log.showRoot", "true"), append(append(arguments, revisions...), "--"))
 }
 
+// RawDiffOptions make a Git command print what ParseRawDiff decodes.
 var RawDiffOptions = []string{"--raw", "-z", "--no-abbrev", "--no-renames"}
 
 // ListNewFiles runs a command that prints a raw diff, and returns its new side.

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// JoinPath returns the path of name in directory, which is "" for the root.
 func JoinPath(directory, name string) string {
 	if directory == "" {
 		return name
@@ -39,12 +40,14 @@ func ParseRawDiff(output string) ([]trees.Difference, error) {
 	return differences, nil
 }
 
+// ParseFile decodes an octal mode and a hexadecimal id, as Git prints them.
 func ParseFile(path, modeText, idText string) (trees.File, error) {
 	mode, modeError := strconv.ParseUint(modeText, 8, 32)
 	id, idError := oid.Parse(idText)
 	return trees.File{Path: path, Mode: object.Mode(mode), ID: id}, cmp.Or(modeError, idError)
 }
 
+// GetParent returns the directory of filePath, or "" for the root.
 func GetParent(filePath string) string {
 	return filePath[:max(0, strings.LastIndexByte(filePath, '/'))]
 }

@@ -102,6 +102,7 @@ func WithResult[Result any](a *Invocation, render func(*output.TextWriter, Resul
 		if err != nil {
 			return err
 		}
+		clone.Repo.StartMaintenance()
 		return output.PrintResult(a.Printer, result, render)
 	})
 }

@@ -41,7 +41,11 @@ func (s *Store) resolveRoot(id oid.ID) (oid.ID, error) {
 	if id.IsZero() || s.objects.GetType(id) == object.TypeTree {
 		return id, nil
 	}
-	return s.GetRoot(id)
+	root, err := s.GetRoot(id)
+	if err != nil && s.objects.GetType(id) == object.TypeTree {
+		return id, nil // A treeless clone has just fetched it.
+	}
+	return root, err
 }
 
 func (s *Store) diffTrees(directory string, oldID, newID oid.ID, differences *[]Difference) error {
