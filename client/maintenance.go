@@ -33,6 +33,12 @@ func (c *Client) OpenBackupPack(ctx context.Context, request api.PackRequest) (i
 	return c.openStream(ctx, call{method: http.MethodPost, path: c.formatAPIPath("/backup/pack"), input: request})
 }
 
+// ReportBackup tells the replica that a backup has completed, for its metrics.
+func (c *Client) ReportBackup(ctx context.Context) error {
+	_, _, err := exchange[struct{}](ctx, c, call{method: http.MethodPost, path: "/api/v1/backup/completion", input: struct{}{}})
+	return err
+}
+
 func (c *Client) openStream(ctx context.Context, request call) (body io.ReadCloser, err error) {
 	err = c.perform(ctx, request, func(response *http.Response) error {
 		body = response.Body

@@ -104,6 +104,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks an LFS object that it failed to fetch."
+      - alert: CausalLongBacklog
+        expr: causal_lfs_backlog_seconds > 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs over an hour to copy the LFS objects that it lacks."
+      - alert: CausalBackupOld
+        expr: time() - max by (job) (causal_last_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has completed for two days."
       - alert: CausalCorruptObjects
         expr: increase(causal_objects_corrupt_total[1h]) > 0
         for: 1m

@@ -179,6 +179,8 @@ func (w sampleWriter) writeObjects(statistics objectsync.Statistics) {
 	w.writeCounter("causal_lfs_uploaded_bytes_total", "LFS bytes that clients uploaded to this replica.", statistics.UploadedBytes)
 	w.writeCounter("causal_lfs_repaired_bytes_total", "LFS bytes that this replica fetched because it lacked them.", statistics.RepairedBytes)
 	w.writeGauge("causal_lfs_is_incomplete", "1 while this replica lacks an LFS object that it failed to fetch.", encodeBool(statistics.IsLFSIncomplete))
+	w.writeGauge("causal_last_backup_timestamp_seconds", "Unix time at which a backup through this replica last completed, or 0.",
+		float64(max(0, statistics.LastBackupAt.Unix())))
 	backlog := statistics.Backlog
 	w.writeGauge("causal_lfs_backlog_objects", "Recorded LFS objects that this replica has yet to fetch.", float64(backlog.ObjectCount))
 	w.writeGauge("causal_lfs_backlog_bytes", "Bytes of those objects.", float64(backlog.ByteCount))

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +36,9 @@ func newBackupCommand() *cobra.Command {
 				}
 				printLosses(command, summary)
 				printUploadAdvice(command, summary)
+				if err == nil {
+					reportBackup(command, server)
+				}
 				return errors.Join(err, printSummary(command, "Backed up", summary))
 			})
 		},
@@ -42,6 +47,20 @@ func newBackupCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "exit with 0 although no replica supplied some objects")
 	remote.addFlags(command)
 	return command
+}
+
+// reportBackup only warns of a failure, since the backup is valid.
+func reportBackup(command *cobra.Command, server client.Config) {
+	const timeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	replica, err := client.New(server)
+	if err == nil {
+		err = replica.ReportBackup(ctx)
+	}
+	if err != nil {
+		command.PrintErrln("The backup is complete, but the replica's metrics will not show it:", err)
+	}
 }
 
 func printLosses(command *cobra.Command, summary backup.Summary) {

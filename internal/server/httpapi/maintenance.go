@@ -18,6 +18,7 @@ func (h *Handler) listMaintenanceRoutes() []route {
 		{"POST " + apiRoot + "/verify", accessClusterAdmin, idle, serveJSON(h, maxSmallBodySize, h.verifyCluster)},
 		{"POST " + apiRoot + "/gc", accessClusterAdmin, idle, serveJSON(h, maxSmallBodySize, h.collectGarbage)},
 		{"GET " + apiRoot + "/backup/state", accessClusterAdmin, idle, h.writeBackupState},
+		{"POST " + apiRoot + "/backup/completion", accessClusterAdmin, idle, serveJSON(h, maxSmallBodySize, h.recordBackup)},
 		{"POST " + repositoryRoot + "/backup/pack", accessAdmin, h.gates.fetch, withJSONBody(h, maxBatchBodySize, h.writeBackupPack)},
 	}
 }
@@ -39,6 +40,11 @@ func (h *Handler) writeBackupState(call *exchange) error {
 		_, err := view.WriteTo(call)
 		return err
 	})
+}
+
+func (h *Handler) recordBackup(*exchange, struct{}) (struct{}, error) {
+	h.config.Objects.RecordBackup()
+	return struct{}{}, nil
 }
 
 // writeBackupPack leaves out the wants that no replica supplies, so that one lost tip does not block the others.

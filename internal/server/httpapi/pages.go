@@ -15,7 +15,7 @@ func (h *Handler) listPageRoutes() []route {
 	pages := webui.New(webui.Config{
 		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger,
 		Browse:    browse.New(h.config.Database, h.config.Objects.GetGitAndLFS()),
-		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus,
+		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus, ListBacklogs: h.config.Objects.ListBacklogs,
 	})
 	servePage := func(call *exchange) error {
 		// The body is read first, so that a slow client holds no rendering slot.

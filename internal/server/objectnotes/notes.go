@@ -33,6 +33,8 @@ type Notes struct {
 	StoreIDs       map[string]string `json:"store_ids"`
 	NextCollection time.Time         `json:"next_collection"`
 	NextScrub      time.Time         `json:"next_scrub"`
+	// LastBackupAt is when a backup through this replica last completed.
+	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// StoreLocation is the location of the local LFS store at the last start.
 	StoreLocation string `json:"store_location"`
 	// ReplacedStoreID is the id of the store that the local one has replaced, until that one is filled.

@@ -96,6 +96,7 @@ func New(config Config) (*Service, error) {
 		name: name, state: config.State, blobs: lfs.GetBlobs(), notes: notes, jobs: jobs, cache: cache,
 	}
 	peer.HandleCall(config.Network, pathPrepareRemoval, s.handlePrepareRemoval)
+	peer.HandleCall(config.Network, pathBacklog, s.handleBacklog)
 	s.unsubscribe = config.State.Subscribe(func(event *state.Event) {
 		git.ObserveGitEvent(event)
 		lfs.ObserveLFSEvent(event)

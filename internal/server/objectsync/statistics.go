@@ -1,7 +1,14 @@
 package objectsync
 
 import (
+	"context"
+	"slices"
+	"time"
+
+	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/lfssync"
+	"causal.example/causal/internal/server/objectnotes"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobcache"
 )
 
@@ -18,6 +25,8 @@ type Statistics struct {
 	// IsLFSIncomplete reports that the last sweep could not fetch every recorded object.
 	IsLFSIncomplete bool
 	Backlog         lfssync.Backlog
+	// LastBackupAt is when a backup through this replica last completed, or zero.
+	LastBackupAt time.Time
 	// Cache is zero unless this is a cache replica.
 	Cache blobcache.Usage
 }
@@ -29,6 +38,7 @@ func (s *Service) GetStatistics() Statistics {
 		usage = s.cache.GetUsage()
 	}
 	return Statistics{
+		LastBackupAt:    s.notes.Get().LastBackupAt,
 		Backlog:         s.LFS.GetBacklog(),
 		Cache:           usage,
 		UploadedBytes:   s.LFS.UploadedBytes.Load(),
@@ -37,4 +47,34 @@ func (s *Service) GetStatistics() Statistics {
 		FailedJobCount:  s.jobs.FailedJobCount.Load(),
 		IsLFSIncomplete: s.LFS.IsSweepFailing.Load(),
 	}
+}
+
+// RecordBackup notes that a backup through this replica has completed now.
+func (s *Service) RecordBackup() {
+	s.notes.Update(func(next *objectnotes.Notes) { next.LastBackupAt = time.Now() })
+}
+
+const (
+	pathBacklog    = "/objects/v1/lfs/backlog"
+	backlogTimeout = time.Second
+)
+
+func (s *Service) handleBacklog(context.Context, string, struct{}) (lfssync.Backlog, error) {
+	return s.LFS.GetBacklog(), nil
+}
+
+// ListBacklogs returns the backlog of this replica, and of each reachable member that answers promptly, by name.
+func (s *Service) ListBacklogs(ctx context.Context) map[string]lfssync.Backlog {
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
+	current, backlogs := s.Peers.GetCluster(), map[string]lfssync.Backlog{s.name: s.LFS.GetBacklog()}
+	reachable := slices.DeleteFunc(current.Peers, func(address peer.Address) bool { return !peerset.FindMember(current.Members, address.Name).IsReachable })
+	for answer := range peerset.Broadcast(s.Peers, reachable, func(address peer.Address) (lfssync.Backlog, error) {
+		return peerset.Call[lfssync.Backlog](ctx, s.Peers, address, pathBacklog, struct{}{})
+	}) {
+		if answer.Err == nil {
+			backlogs[answer.Address.Name] = answer.Output
+		}
+	}
+	return backlogs
 }

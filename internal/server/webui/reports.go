@@ -2,13 +2,18 @@ package webui
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/browse"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/query"
 )
 
@@ -108,5 +113,34 @@ func (s *site) showAuditLog(v *visit) error {
 func (s *site) showReplicas(v *visit) error {
 	status := s.GetClusterStatus(v.ctx)
 	v.page.IsStale = !status.HasQuorum && status.Err == nil
-	return v.render("replicas", "Replicas", status)
+	content := replicasContent{Status: status, Backlogs: map[string]backlogCell{}}
+	for name, backlog := range s.ListBacklogs(v.ctx) {
+		content.Backlogs[name] = describeBacklog(backlog)
+	}
+	return v.render("replicas", "Replicas", content)
+}
+
+type replicasContent struct {
+	consensus.Status
+	// Backlogs lacks the members that did not answer.
+	Backlogs map[string]backlogCell
+}
+
+type backlogCell struct {
+	Text string
+	// IsCopying is false for the few seconds of objects that follow any push.
+	IsCopying bool
+}
+
+func describeBacklog(backlog lfssync.Backlog) backlogCell {
+	const maxSeconds, minCopyingSeconds = 100 * 365 * 86400, 60
+	size, seconds := humanize.Bytes(uint64(backlog.ByteCount)), backlog.EstimateSeconds()
+	switch {
+	case backlog.ByteCount == 0:
+		return backlogCell{Text: "None"}
+	case seconds > maxSeconds:
+		return backlogCell{Text: size + ", no progress yet", IsCopying: true}
+	}
+	remaining := humanize.RelTime(time.Unix(0, 0), time.Unix(int64(math.Ceil(seconds)), 0), "left", "")
+	return backlogCell{Text: size + ", " + remaining, IsCopying: seconds >= minCopyingSeconds}
 }

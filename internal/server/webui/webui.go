@@ -23,6 +23,7 @@ import (
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/browse"
 	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -45,7 +46,9 @@ type Config struct {
 	GetStatus func() consensus.Status
 	// GetClusterStatus is GetStatus, with a peer's view of the members if this replica has failed.
 	GetClusterStatus func(context.Context) consensus.Status
-	Logger           *slog.Logger
+	// ListBacklogs returns the LFS objects that each member that answers has yet to fetch, by name.
+	ListBacklogs func(context.Context) map[string]lfssync.Backlog
+	Logger       *slog.Logger
 }
 
 type site struct {

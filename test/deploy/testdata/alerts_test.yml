@@ -153,3 +153,21 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="CausalCorruptObjects",alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'causal_lfs_backlog_seconds{job="causal",instance="healthy"}', values: '2+0x70'}
+      - {series: 'causal_lfs_backlog_seconds{job="causal",instance="failing"}', values: '86400-60x70'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CausalLongBacklog",alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  # One replica with a recent backup suffices for its cluster.
+  - interval: 1m
+    input_series:
+      - {series: 'causal_last_backup_timestamp_seconds{job="healthy",instance="a"}', values: '-200000+0x70'}
+      - {series: 'causal_last_backup_timestamp_seconds{job="healthy",instance="b"}', values: '-100000+0x70'}
+      - {series: 'causal_last_backup_timestamp_seconds{job="failing",instance="a"}', values: '-200000+0x70'}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="CausalBackupOld",alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{job="failing"}', value: 1}]
