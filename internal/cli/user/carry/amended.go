@@ -28,7 +28,7 @@ func (s Store) FollowAmends(ctx context.Context) (Store, error) {
 	previousRecordID := ""
 	for _, entry := range slices.Backward(reflog[:min(len(reflog), maxWalkedCommits)]) {
 		id := entry.Commit
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return s, err
 		}
@@ -50,7 +50,7 @@ func (s Store) findIntactRecord(id oid.ID, commit *object.Commit) (string, error
 	}
 	recorded, err := s.readRecord(recordID)
 	for _, file := range recorded {
-		committed, err := s.repo.LookUpFile(id, file.Path)
+		committed, err := s.repo.Trees.LookUpFile(id, file.Path)
 		if err != nil || (committed.ID != file.ID && committed.ID == file.PreviousID) {
 			return "", err
 		}
@@ -71,7 +71,7 @@ func (h *History) IsAmended(path, revision string) bool {
 func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
 	repo, copies := h.store.repo, map[oid.ID]oid.ID{h.Tip: h.Tip}
 	for _, id := range h.commits {
-		original, err := repo.ReadCommit(id)
+		original, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -86,7 +86,7 @@ func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
 			err = h.store.insertCarry(ctx, id, &copied)
 		}
 		if err == nil && !slices.Equal(copied.Parents, original.Parents) {
-			copies[id], err = repo.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
+			copies[id], err = repo.GetCommitWriter().Copy(ctx, &copied, copied.Tree, copied.Parents...)
 		}
 		if err != nil {
 			return oid.Zero, err
@@ -106,7 +106,7 @@ func (s Store) insertCarry(ctx context.Context, id oid.ID, copied *object.Commit
 	var files []File
 	editedPath := ""
 	for _, file := range recorded {
-		versions, err := s.repo.LookUpVersions(file.Path, id, copied.Parents[0])
+		versions, err := s.repo.Trees.LookUpVersions(file.Path, id, copied.Parents[0])
 		if err != nil {
 			return err
 		}

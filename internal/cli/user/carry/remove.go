@@ -31,7 +31,7 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 	}
 	repo := h.store.repo
 	for id, files := range h.filesByCommit {
-		commit, err := repo.ReadCommit(id)
+		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -40,7 +40,7 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 		} else {
 			// The carry of a revert changes no bytes, so it has none to lose.
 			var parentTree oid.ID
-			parentTree, err = repo.GetTreeID(commit.Parents[0])
+			parentTree, err = repo.Trees.GetRoot(commit.Parents[0])
 			rewriting.IsOmitted[id] = parentTree == commit.Tree
 		}
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -164,7 +165,7 @@ func IsCheckoutUnfinished(ctx context.Context, repo *gitrepo.Repository) bool {
 	}
 	// The user may have finished it with stock Git.
 	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
-	if err != nil || slices.ContainsFunc(staged, gitrepo.File.IsAbsent) {
+	if err != nil || slices.ContainsFunc(staged, trees.File.IsAbsent) {
 		return true
 	}
 	_ = os.Remove(getCloneMarkerPath(repo)) // The next call repeats it.
@@ -182,7 +183,7 @@ func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 	if err != nil {
 		return err
 	}
-	staged = slices.DeleteFunc(staged, gitrepo.File.IsAbsent)
+	staged = slices.DeleteFunc(staged, trees.File.IsAbsent)
 	output, err := repo.Git.Read(ctx, "ls-files", "--others", "--cached", "-z")
 	if err != nil {
 		return err
@@ -197,7 +198,7 @@ func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 	}
 	var blockedPaths []string
 	for index, path := range paths {
-		committed, err := repo.LookUpFile(repo.Head, path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, path)
 		if err != nil {
 			return err
 		}
@@ -264,11 +265,11 @@ func downloadHead(ctx context.Context, repo *gitrepo.Repository) (write treeWrit
 			paths = append(paths, file.Path)
 		}
 	}
-	attributesFiles, err := repo.LookUpFiles(repo.Head, lfsfiles.ListAttributesPaths(paths))
+	attributesFiles, err := repo.Trees.LookUpFiles(repo.Head, lfsfiles.ListAttributesPaths(paths))
 	if err != nil {
 		return write, err
 	}
-	for _, file := range slices.DeleteFunc(attributesFiles, func(file gitrepo.File) bool { return !file.Mode.IsRegular() }) {
+	for _, file := range slices.DeleteFunc(attributesFiles, func(file trees.File) bool { return !file.Mode.IsRegular() }) {
 		write.addFile(file)
 	}
 	write.states = snapshot.FileStates{}
@@ -287,7 +288,7 @@ func ListTopDirectories(ctx context.Context, repo *gitrepo.Repository) ([]string
 func HasAtMostFiles(repo *gitrepo.Repository, commit oid.ID, maxCount int) (bool, error) {
 	errTooMany := errors.New("too many files")
 	count := 0
-	err := repo.WalkFiles(commit, "", func(gitrepo.File) error {
+	err := repo.Trees.WalkFiles(commit, "", func(trees.File) error {
 		if count++; count > maxCount {
 			return errTooMany
 		}

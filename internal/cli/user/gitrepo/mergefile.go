@@ -16,7 +16,7 @@ import (
 
 // MergeFile merges the change from the blob ancestor to theirs into ours, by line.
 // If that conflicts, it returns ours and false.
-func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs trees.File) (_ File, isMerged bool, _ error) {
+func (repo *Repository) MergeFile(ctx context.Context, ancestor oid.ID, ours, theirs trees.File) (_ trees.File, isMerged bool, _ error) {
 	switch {
 	case theirs.ID == ancestor || theirs.ID == ours.ID:
 		return ours, true, nil

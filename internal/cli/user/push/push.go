@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/localstate"
@@ -211,7 +212,7 @@ func (p *Pusher) PushToBranch(ctx context.Context, branch api.Branch, request gi
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
-		if isEnabled, _ := p.repo.IsSigningEnabled(ctx); isEnabled { // The push has landed, so an error only omits the notice.
+		if p.repo.GetCommitWriter().IsSigningEnabled() {
 			notice.NotifyInfo(p.reporter, fmt.Sprintf("Your commits keep their signatures. The server's merge %.12s is not signed.", revision))
 		}
 		_, err := branches.FetchTip(ctx, p.repo, p.server, branch.Name, revision.String())
@@ -244,7 +245,7 @@ func refuseAbsentVersions(ctx context.Context, repo *gitrepo.Repository, server 
 	if len(absent) == 0 {
 		return nil
 	}
-	paths := slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file gitrepo.File) string { return file.Path }))))
+	paths := slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file trees.File) string { return file.Path }))))
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"The push needs a version of "+refusal.SummarizePaths(paths)+" that the server has lost and this clone never downloaded.",
 		advice.NewRemedy("Its author can send it again. For the missing commits of this clone, follow the advice of", advice.Run("git causal resend")))

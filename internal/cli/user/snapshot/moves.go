@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/filekey"
@@ -28,7 +29,7 @@ func (e localEvidence) readContent(blob oid.ID, maxSize int64) []byte {
 	if path, isOnDisk := e.pathsOnDisk[blob]; isOnDisk {
 		return ReadSmallWorkingFile(e.repo, path, maxSize)
 	}
-	content, _ := lfsfiles.ReadSmallFile(e.ctx, e.repo, gitrepo.File{ID: blob}, maxSize)
+	content, _ := lfsfiles.ReadSmallFile(e.ctx, e.repo, trees.File{ID: blob}, maxSize)
 	return content
 }
 
@@ -45,7 +46,7 @@ func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
 }
 
 // ReadGUID returns the GUID in a committed sidecar, or "" if it has none or cannot be read.
-func ReadGUID(ctx context.Context, repo *gitrepo.Repository, sidecar gitrepo.File) string {
+func ReadGUID(ctx context.Context, repo *gitrepo.Repository, sidecar trees.File) string {
 	if sidecar.IsAbsent() || !chain.CanHaveGUID(sidecar.Path) {
 		return ""
 	}
@@ -54,7 +55,7 @@ func ReadGUID(ctx context.Context, repo *gitrepo.Repository, sidecar gitrepo.Fil
 }
 
 // HasAsset reports a committed file that exists and is no redirector.
-func HasAsset(ctx context.Context, repo *gitrepo.Repository, file gitrepo.File) bool {
+func HasAsset(ctx context.Context, repo *gitrepo.Repository, file trees.File) bool {
 	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
 		return !file.IsAbsent()
 	}
@@ -62,7 +63,7 @@ func HasAsset(ctx context.Context, repo *gitrepo.Repository, file gitrepo.File) 
 	return target == ""
 }
 
-func toChange(d gitrepo.Difference) chain.Change {
+func toChange(d trees.Difference) chain.Change {
 	change := chain.Change{Path: d.New.Path}
 	if d.Old.Mode.IsBlob() {
 		change.OldBlob = d.Old.ID
@@ -138,7 +139,7 @@ func (m Moves) ListConnected(isSelected func(path string) bool) []string {
 }
 
 // ListMoves returns the moves among differences, whose blobs are in commits.
-func ListMoves(ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference) (Moves, error) {
+func ListMoves(ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference) (Moves, error) {
 	return detectMoves(ctx, repo, differences, nil)
 }
 
@@ -167,17 +168,17 @@ func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Cha
 	if err != nil {
 		return nil, err
 	}
-	differences, pathsOnDisk := make([]gitrepo.Difference, len(working)), map[oid.ID]string{}
+	differences, pathsOnDisk := make([]trees.Difference, len(working)), map[oid.ID]string{}
 	for index, file := range working {
-		committed, err := repo.LookUpFile(repo.Head, file.Path)
+		committed, err := repo.Trees.LookUpFile(repo.Head, file.Path)
 		if err != nil {
 			return nil, err
 		}
-		differences[index], pathsOnDisk[file.ID] = gitrepo.Difference{Old: committed, New: file}, file.Path
+		differences[index], pathsOnDisk[file.ID] = trees.Difference{Old: committed, New: file}, file.Path
 		conflict := unmerged[file.Path]
 		if !isRemovedSinceConflict(repo, file, conflict.Ours, conflict.Theirs) &&
 			(!conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent()) {
-			differences[index] = gitrepo.Difference{Old: conflict.Base, New: conflict.Theirs}
+			differences[index] = trees.Difference{Old: conflict.Base, New: conflict.Theirs}
 			differences[index].New.Path = file.Path
 		}
 	}
@@ -186,7 +187,7 @@ func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Cha
 
 // isRemovedSinceConflict reports whether the user has deleted working, or replaced it with a redirector.
 // Git leaves a file that both sides have on disk, and writes no redirector that neither has.
-func isRemovedSinceConflict(repo *gitrepo.Repository, working, ours, theirs gitrepo.File) bool {
+func isRemovedSinceConflict(repo *gitrepo.Repository, working, ours, theirs trees.File) bool {
 	if ours.IsAbsent() || theirs.IsAbsent() || working.ID == ours.ID || working.ID == theirs.ID {
 		return false
 	}
@@ -199,7 +200,7 @@ func isRemovedSinceConflict(repo *gitrepo.Repository, working, ours, theirs gitr
 
 // detectMoves takes a file for unmergeable by the clone's attributes or by its content.
 func detectMoves(
-	ctx context.Context, repo *gitrepo.Repository, differences []gitrepo.Difference, pathsOnDisk map[oid.ID]string,
+	ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference, pathsOnDisk map[oid.ID]string,
 ) (Moves, error) {
 	paths := make([]string, len(differences))
 	for index, difference := range differences {

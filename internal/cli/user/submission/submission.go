@@ -123,7 +123,7 @@ func findRepeatedDeletes(ctx context.Context, repo *gitrepo.Repository, submitte
 		if !file.IsAbsent() || file.IsMergeable {
 			continue
 		}
-		versions, err := repo.LookUpVersions(file.Path, repo.BaseRevision, submitted.Commit)
+		versions, err := repo.Trees.LookUpVersions(file.Path, repo.BaseRevision, submitted.Commit)
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +134,7 @@ func findRepeatedDeletes(ctx context.Context, repo *gitrepo.Repository, submitte
 		if err != nil {
 			return nil, err
 		}
-		hasLink, err := repo.IsAncestor(ctx, revision, submitted.Commit)
+		hasLink, err := repo.Ancestry.IsAncestor(revision, submitted.Commit)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +152,7 @@ func listMovedDeletes(ctx context.Context, repo *gitrepo.Repository, local local
 	if len(local.ListFiles(isDeleted)) == 0 {
 		return nil, nil
 	}
-	differences, err := repo.Diff(ctx, repo.BaseRevision, local.Tip)
+	differences, err := repo.Trees.Diff(repo.BaseRevision, local.Tip)
 	if err != nil {
 		return nil, err
 	}
@@ -289,7 +289,7 @@ func (p *Planner) rebaseCarriedFiles(
 		if owner, _ := filekey.GetSidecarOwner(file.GetKey()); isSuperseded[file.GetKey()] || isSuperseded[owner] {
 			continue
 		}
-		current, err := p.repo.LookUpFile(revision, file.Path)
+		current, err := p.repo.Trees.LookUpFile(revision, file.Path)
 		if err == nil && file.IsMergeable {
 			file.File, _, err = p.repo.MergeFile(ctx, file.PreviousID, current, file.File)
 		}
@@ -315,7 +315,7 @@ func (p *Planner) findSupersededCarries(
 	chains, err := positions.FindPositions(ctx, p.repo, p.server, p.reporter, query)
 	isSuperseded := map[filekey.Key]bool{}
 	for index, chain := range chains {
-		versions, err := p.repo.LookUpVersions(files[index].Path, query.Commits...)
+		versions, err := p.repo.Trees.LookUpVersions(files[index].Path, query.Commits...)
 		if err != nil {
 			return nil, err
 		}

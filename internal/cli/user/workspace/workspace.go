@@ -38,8 +38,7 @@ type Workspace struct {
 	Reporter notice.Reporter
 }
 
-// Open opens the clone that contains directory. The caller
-// must close it.
+// Open opens the clone that contains directory.
 func Open(ctx context.Context, directory string, reporter notice.Reporter) (*Workspace, error) {
 	return OpenAs(ctx, directory, remote.Credentials{}, reporter)
 }
@@ -83,7 +82,7 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	return clone, nil
 }
 
-// FindCredentialsAndBase overlaps the two lookups, which both start processes.
+// FindCredentialsAndBase overlaps the two lookups, since a credential helper and a walk of the history can both be slow.
 func FindCredentialsAndBase(ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, given remote.Credentials, canPrompt bool) (credentials remote.Credentials, base oid.ID, err error) {
 	var lookups errgroup.Group
 	lookups.Go(func() (err error) { base, err = history.FindBaseRevision(ctx, repo); return err })
@@ -133,9 +132,6 @@ func ExplainMissingCredentials(err error) error {
 	return advice.Refuse(api.CodeUnauthenticated, "No user name and token were found for this server.",
 		"In a script, pass --user and --token-stdin to setup or clone, or set "+remote.UserVariable+" and "+remote.TokenVariable+".")
 }
-
-// Close releases the repository's processes.
-func (w *Workspace) Close() { w.Repo.Close() }
 
 // LFSSettings turn off two features of git-lfs. Its lock verification blocks valid carries, and its read-only files
 // make rebases fail. The server enforces the locks.

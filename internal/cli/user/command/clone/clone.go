@@ -106,7 +106,6 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	if err != nil {
 		return result, err
 	}
-	defer clone.Close()
 	clone.Server.UseReplica(replicaURL)
 	result.OmittedDirectories, err = checkOutDirectories(ctx, clone.Repo, clone.Reporter, options)
 	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
@@ -159,7 +158,6 @@ func markCloneUnfinished(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	defer repo.Close()
 	if repo.Head.IsZero() {
 		return nil
 	}
@@ -171,7 +169,6 @@ func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 	if err != nil {
 		return false
 	}
-	defer repo.Close()
 	isRoot := repo.GetRelativePath("") == ""
 	return isRoot && checkout.IsCheckoutUnfinished(ctx, repo) && repo.Config.Get("remote.origin.url") == gitURL
 }

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
@@ -199,7 +200,7 @@ func refuseUnmatched(ctx context.Context, repo *gitrepo.Repository, arguments []
 		files, err := scanChanges()
 		hasMatch := slices.ContainsFunc(files.ListPaths(), pathspec.NewMatcher([]pathspec.Selector{selector}).Match)
 		if err == nil && !hasMatch {
-			err = pathspec.ExpandSelector(repo, repo.Head, selector, func(gitrepo.File) error { hasMatch = true; return nil })
+			err = pathspec.ExpandSelector(repo, repo.Head, selector, func(trees.File) error { hasMatch = true; return nil })
 		}
 		if err != nil {
 			return err

@@ -90,7 +90,7 @@ func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releas
 	if err != nil {
 		return err
 	}
-	committedPaths, err := repo.ListDifferentPaths(ctx, plannedHead, tip)
+	committedPaths, err := repo.Trees.ListDifferentPaths(plannedHead, tip)
 	isCommitted := pathspec.MatchFiles(committedPaths)
 	for _, lock := range plan.Keep(func(lock api.Lock) bool {
 		return lockset.HasUncommittedChange(edited, lock) || stashed[lock.ID].Commands != nil || slices.ContainsFunc(lockset.ListLockedPaths(lock), isCommitted)

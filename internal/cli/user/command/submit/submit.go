@@ -249,12 +249,12 @@ func (s *submitter) checkUnconfirmedBase(ctx context.Context, branch api.Branch)
 	if err != nil {
 		return err
 	}
-	if _, err := s.repo.ReadCommit(committedTip); err != nil {
+	if _, err := s.repo.Objects.ReadCommit(committedTip); err != nil {
 		if err := s.server.FetchCommits(ctx, nil, []oid.ID{committedTip}); err != nil {
 			return err
 		}
 	}
-	if isCommitted, err := s.repo.IsAncestor(ctx, s.repo.BaseRevision, committedTip); isCommitted || err != nil {
+	if isCommitted, err := s.repo.Ancestry.IsAncestor(s.repo.BaseRevision, committedTip); isCommitted || err != nil {
 		return err
 	}
 	unconfirmed, err := guard.FindUnconfirmedCommit(ctx, s.repo, s.store, branch.Name, committedTip)
@@ -341,12 +341,12 @@ func listDeletesAndCreates(ctx context.Context, repo *gitrepo.Repository, commit
 	if repo.BaseRevision.IsZero() {
 		return deleted, added, nil
 	}
-	differences, err := repo.Diff(ctx, repo.BaseRevision, commit)
+	differences, err := repo.Trees.Diff(repo.BaseRevision, commit)
 	for _, difference := range differences {
 		if !difference.Old.IsAbsent() && !difference.New.IsAbsent() {
 			continue
 		}
-		switch versions, err := repo.LookUpVersions(difference.New.Path, repo.BaseRevision, commit); {
+		switch versions, err := repo.Trees.LookUpVersions(difference.New.Path, repo.BaseRevision, commit); {
 		case err != nil:
 			return nil, nil, err
 		case versions[1].IsAbsent():
