@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,7 +50,9 @@ const (
 	operationAppend // puts at key + sequence number + index of the operation
 	operationStage  // comes last, and stands for the command whose stageID is the key
 
-	kindMask       = 0x0f
+	kindMask = 0x0f
+	// sharedKeyFlag marks a key that is stored as its table, the length that it shares with an earlier key, and the rest.
+	sharedKeyFlag  = 0x10
 	releaseKeyFlag = 0x20
 	predictedFlag  = 0x40
 	requiredFlag   = 0x80
@@ -74,6 +77,35 @@ type command struct {
 	readSequence uint64
 	isCheckpoint bool
 	operations   []operation
+	// keyBytes has the keys that decode has rebuilt from a sharedKeyFlag.
+	keyBytes []byte
+}
+
+// maxCompactOperationCount is the length up to which a command shares the prefixes of its keys. A grant repeats its
+// repository in every key and its path in five, and so stays below compressionThreshold. Longer commands are compressed.
+const maxCompactOperationCount = 32
+
+// earlierKeys has, without their tables, the keys with which the next one can share a prefix: the previous key and the longest.
+type earlierKeys [2]string
+
+func (e *earlierKeys) addKey(key string) {
+	if e[0] = key[1:]; len(e[0]) > len(e[1]) {
+		e[1] = e[0]
+	}
+}
+
+// findPrefix returns the index of the element that shares the most bytes with key, and their number.
+func (e *earlierKeys) findPrefix(key string) (index, length int) {
+	for candidateIndex, earlier := range e {
+		count := 0
+		for limit := min(len(earlier), len(key)-1); count < limit && earlier[count] == key[1+count]; {
+			count++
+		}
+		if count > length {
+			index, length = candidateIndex, count
+		}
+	}
+	return index, length
 }
 
 // encode returns the format byte, readSequence and isCheckpoint, then for each
@@ -85,7 +117,16 @@ func (c *command) encode() []byte {
 		next := &c.operations[index]
 		size += framingSize + len(next.key) + len(next.value) + len(next.predicted) + len(next.releaseKey)
 	}
-	encoded := append(make([]byte, 0, size), commandFormat)
+	var scratch [2 * compressionThreshold]byte
+	if size > len(scratch) {
+		return c.appendEncoded(make([]byte, 0, size))
+	}
+	return bytes.Clone(c.appendEncoded(scratch[:0]))
+}
+
+func (c *command) appendEncoded(encoded []byte) []byte {
+	var earlier earlierKeys
+	encoded = append(encoded, commandFormat)
 	encoded = protowire.AppendVarint(encoded, c.readSequence)
 	encoded = protowire.AppendVarint(encoded, protowire.EncodeBool(c.isCheckpoint))
 	for _, next := range c.operations {
@@ -99,9 +140,22 @@ func (c *command) encode() []byte {
 		if next.releaseKey != "" {
 			header |= releaseKeyFlag
 		}
+		earlierIndex, sharedLength := earlier.findPrefix(next.key)
+		if sharedLength > 2 {
+			header |= sharedKeyFlag
+		}
 		encoded = protowire.AppendVarint(encoded, header)
 		encoded = protowire.AppendVarint(encoded, next.version)
-		encoded = protowire.AppendString(encoded, next.key)
+		if header&sharedKeyFlag != 0 {
+			encoded = protowire.AppendVarint(encoded, uint64(next.key[0]))
+			encoded = protowire.AppendVarint(encoded, uint64(sharedLength*len(earlier)+earlierIndex))
+			encoded = protowire.AppendString(encoded, next.key[1+sharedLength:])
+		} else {
+			encoded = protowire.AppendString(encoded, next.key)
+		}
+		if len(c.operations) <= maxCompactOperationCount {
+			earlier.addKey(next.key)
+		}
 		encoded = protowire.AppendBytes(encoded, next.value)
 		if next.predicted != nil {
 			encoded = protowire.AppendBytes(encoded, next.predicted)
@@ -115,7 +169,8 @@ func (c *command) encode() []byte {
 
 var errMalformedCommand = errors.New("malformed command in the replicated log")
 
-// decode replaces c, reusing its slice. The keys and values alias encoded, which must never change.
+// decode replaces c, reusing its slices. The keys and values alias encoded, which must never change, or else
+// c.keyBytes, which the next call overwrites.
 func (c *command) decode(encoded []byte) error {
 	if len(encoded) > 0 && encoded[0] == compressedFormat {
 		size, err := s2.DecodedLen(encoded[1:])
@@ -139,13 +194,15 @@ func (c *command) decode(encoded []byte) error {
 	c.isCheckpoint = protowire.DecodeBool(fields.readNumber())
 	const usualOperationSize = 128
 	c.operations = slices.Grow(c.operations[:0], min(len(encoded)/usualOperationSize, 1<<16))
+	c.keyBytes = c.keyBytes[:0]
+	var earlier earlierKeys
 	for len(fields.remaining) > 0 {
 		header := fields.readNumber()
 		next := operation{
 			kind:       operationKind(header & kindMask),
 			isRequired: header&requiredFlag != 0,
 			version:    fields.readNumber(),
-			key:        aliasString(fields.readBytes()),
+			key:        c.readKey(&fields, header, &earlier),
 			value:      fields.readBytes(),
 		}
 		if header&predictedFlag != 0 {
@@ -157,12 +214,27 @@ func (c *command) decode(encoded []byte) error {
 		if next.key == "" || next.kind > operationStage {
 			return errMalformedCommand
 		}
+		earlier.addKey(next.key)
 		c.operations = append(c.operations, next)
 	}
 	if fields.isTruncated {
 		return errMalformedCommand
 	}
 	return nil
+}
+
+// readKey returns "" for a malformed key.
+func (c *command) readKey(fields *fieldReader, header uint64, earlier *earlierKeys) string {
+	if header&sharedKeyFlag == 0 {
+		return aliasString(fields.readBytes())
+	}
+	table, reference, start := fields.readNumber(), fields.readNumber(), len(c.keyBytes)
+	source, sharedLength := earlier[reference%uint64(len(earlier))], reference/uint64(len(earlier))
+	if sharedLength > uint64(len(source)) || len(c.operations) >= maxCompactOperationCount {
+		return ""
+	}
+	c.keyBytes = append(append(append(c.keyBytes, byte(table)), source[:sharedLength]...), fields.readBytes()...)
+	return aliasString(c.keyBytes[start:])
 }
 
 type fieldReader struct {
