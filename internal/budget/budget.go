@@ -14,7 +14,7 @@
 //     larger class and keeps its slot while it waits, so waits cannot form a cycle, the memory of
 //     waiting requests is counted, and small requests never queue behind large ones.
 //  4. Every Limiter is fair among users, and one user cannot fill one that has several slots.
-//  5. While the cores are nearly all busy, bulk work slows down first. See Throttle.
+//  5. While the cores are nearly all busy, the pool has half its size, so work with an account slows down first.
 package budget
 
 import (
@@ -29,11 +29,12 @@ import (
 type Budget struct {
 	// userCores counts every request that computes, and cores those within their timeSlice.
 	userCores, cores *Limiter
+	// coreCount is the size of cores while the replica is not overloaded.
+	coreCount int
 	// memoryClasses is ordered by size.
 	memoryClasses []memoryClass
 
-	overload  overloadDetector
-	bulkTurns *Limiter
+	overload overloadDetector
 }
 
 // memoryClass admits requests that need up to maxBytes each.
@@ -46,11 +47,11 @@ type memoryClass struct {
 // more than a quarter of memoryBytes, and runs in addition, so that no valid request is impossible.
 func New(coreCount int, memoryBytes int64) *Budget {
 	budget := &Budget{
+		coreCount: coreCount,
 		userCores: NewLimiter(Limits{Name: "cores per user", SlotCount: math.MaxInt, UserSlotCount: max(2, coreCount-1)}),
 		cores:     NewLimiter(Limits{Name: "cores", SlotCount: coreCount, UserSlotCount: coreCount}),
 	}
 	budget.overload.coreCount, budget.overload.readCPUTime = CountCores(), readCPUTime
-	budget.bulkTurns = NewLimiter(Limits{Name: "bulk work during overload", SlotCount: 1, UserSlotCount: 2})
 	// The first four take 1/8, 1/8, 1/4 and 1/2 of memoryBytes.
 	for _, class := range []struct {
 		maxBytes  int64
@@ -68,7 +69,7 @@ func New(coreCount int, memoryBytes int64) *Budget {
 
 // ListStatistics returns the load on the cores and on each class of memory.
 func (b *Budget) ListStatistics() []Statistics {
-	statistics := []Statistics{b.userCores.GetStatistics(), b.cores.GetStatistics(), b.bulkTurns.GetStatistics()}
+	statistics := []Statistics{b.userCores.GetStatistics(), b.cores.GetStatistics()}
 	for _, class := range b.memoryClasses {
 		statistics = append(statistics, class.slots.GetStatistics())
 	}

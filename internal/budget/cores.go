@@ -42,6 +42,10 @@ func Pause(ctx context.Context) (resume func()) {
 	return func() { found.cores.adjustWithoutRefusal(0, -1) }
 }
 
+// Yield separates the steps of long work inside Compute. The request waits for its next turn in the pool,
+// so that it counts against all users again.
+func Yield(ctx context.Context) { Pause(ctx)() }
+
 // coreAccount is one request's use of the cores.
 type coreAccount struct {
 	budget *Budget
@@ -81,6 +85,7 @@ func (a *coreAccount) adjustWithoutRefusal(computeChange, pauseChange int) {
 
 func (a *coreAccount) acquireCore(timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
+	a.budget.resizePool()
 	userCores, cores := a.budget.userCores, a.budget.cores
 	if err := userCores.Acquire(a.ctx, a.user, timeout); err != nil {
 		return err

@@ -109,15 +109,33 @@ func (l *Limiter) Release(user string) {
 	if l.heldCounts[user] == 0 {
 		delete(l.heldCounts, user)
 	}
+	l.admitWaiter()
+}
+
+// setSlotCount changes the number of slots. Requests above a lower count keep theirs.
+func (l *Limiter) setSlotCount(slotCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.limits.SlotCount, l.statistics.SlotCount = slotCount, slotCount
+	for l.admitWaiter() {
+	}
+}
+
+// admitWaiter gives a free slot to the next waiter, and reports whether there were both.
+func (l *Limiter) admitWaiter() bool {
+	if l.statistics.HeldCount >= l.limits.SlotCount {
+		return false
+	}
 	next := l.selectQueue()
 	if next == nil {
-		return
+		return false
 	}
 	l.takeSlot(next.user)
 	l.turns.MoveToBack(next.turn)
 	waiter := next.waiters.Front()
 	close(waiter.Value.(chan struct{}))
 	l.dequeue(next, waiter)
+	return true
 }
 
 // GetStatistics returns the current load.

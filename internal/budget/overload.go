@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,7 @@ const (
 	// cores over a sampleInterval. Above that share, those requests queue for a core at each handoff.
 	overloadedCoreShare = 0.8
 	sampleInterval      = 100 * time.Millisecond
-	// recoveryDelay outlasts the dip in the load that the throttling itself causes.
+	// recoveryDelay outlasts the dip in the load that the smaller pool itself causes.
 	recoveryDelay = 500 * time.Millisecond
 )
 
@@ -44,27 +43,18 @@ func (d *overloadDetector) isOverloaded() bool {
 	return now.Before(d.overloadedUntil)
 }
 
-// NotePriorityRequest records that a request without an account has arrived. Without any, bulk work may use all cores.
+// NotePriorityRequest records that a request without an account has arrived. Without any, the pool keeps its size.
 func (b *Budget) NotePriorityRequest() {
 	if !b.overload.hasPriorityRequests.Load() { // A load keeps the cache line shared.
 		b.overload.hasPriorityRequests.Store(true)
 	}
 }
 
-// Throttle precedes each step of bulk work. While the replica is overloaded, such steps take turns,
-// fairly among users, and the next one starts interval after this one. It returns an *api.Refusal with a
-// retry time if the turn does not come within the account's timeout.
-//
-// The caller must hold no mutex that other users' requests need.
-func Throttle(ctx context.Context, interval time.Duration) error {
-	found := getAccount(ctx)
-	if found == nil || !found.cores.budget.overload.isOverloaded() {
-		return nil
+// resizePool halves the pool of cores while the replica is overloaded, and restores it afterwards.
+func (b *Budget) resizePool() {
+	if b.overload.isOverloaded() {
+		b.cores.setSlotCount(max(1, b.coreCount/2))
+	} else {
+		b.cores.setSlotCount(b.coreCount)
 	}
-	turns, user := found.cores.budget.bulkTurns, found.cores.user
-	if err := turns.Acquire(ctx, user, found.cores.timeout); err != nil {
-		return err
-	}
-	time.AfterFunc(interval, func() { turns.Release(user) })
-	return nil
 }

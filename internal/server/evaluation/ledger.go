@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
@@ -30,13 +29,8 @@ type StagedLink struct {
 	Index int
 }
 
-const (
-
-	// An evaluation that reads recordsPerBulkStep files is bulk work, and during overload
-	// all such work together advances by that many in each bulkStepInterval.
-	recordsPerBulkStep = 1024
-	bulkStepInterval   = 100 * time.Millisecond
-)
+// An evaluation yields its core after each recordsPerBulkStep files.
+const recordsPerBulkStep = 1024
 
 // Ledger implements chain.Ledger. It adds nothing to the read set.
 type Ledger struct {
@@ -168,9 +162,7 @@ func (l Ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 		return chain.Record{}, false, err
 	}
 	if l.recordReadCount++; l.recordReadCount%recordsPerBulkStep == 0 {
-		if err := budget.Throttle(l.Context, bulkStepInterval); err != nil {
-			return chain.Record{}, false, err
-		}
+		budget.Yield(l.Context)
 	}
 	stored, exists := l.GetFileID(file).Record().Get(l.Reader)
 	record := chain.Record{

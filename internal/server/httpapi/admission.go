@@ -20,10 +20,8 @@ const (
 	// It is about 100 paths.
 	minBudgetedBodySize = 8 << 10
 
-	// These are the shares of budget.Throttle that one small upload of many, one page and one clone take.
-	bulkUploadInterval = 2 * time.Millisecond
-	renderingInterval  = 50 * time.Millisecond
-	cloneInterval      = 250 * time.Millisecond
+	// grantSlotsPerCore is about a third of a second of lock requests.
+	grantSlotsPerCore = 1024
 )
 
 // gate bounds the open requests of one class, and each user's share of them. Classes share
@@ -34,14 +32,14 @@ type gate struct {
 	waitTimeout time.Duration
 	// hasPriority keeps the requests of the class, unless they are large, out of the budget.
 	hasPriority bool
-	// bulkInterval, unless it is 0, makes run throttle its work during overload.
-	bulkInterval time.Duration
 }
 
 // gates has one gate per class of request.
 type gates struct {
-	// small requests, such as locks, take microseconds of CPU and wait only for consensus.
+	// small requests, such as releases, take microseconds of CPU and wait only for consensus.
 	small *gate
+	// grant is small for lock requests. Its size bounds the work that an overloaded replica has ahead of a release.
+	grant *gate
 	// batch requests may read many records or objects.
 	batch *gate
 	// idle requests are long polls and streams.
@@ -53,9 +51,8 @@ type gates struct {
 	cloneTransfer *gate
 
 	// Handlers enter the remaining gates around the part of a request that
-	// takes a whole core or much memory.
+	// takes much memory.
 	largeJSONBody, largeFetchBody *gate
-	lockEncoding, refEncoding     *gate
 	clone, rendering              *gate
 
 	all []*gate
@@ -71,10 +68,11 @@ func newGates() gates {
 		return created
 	}
 	quarterOfCores := budget.CountCores() / 4
-	g.small = newGate("lock requests", 32_768, lfsTimeout)
+	g.small = newGate("releases and other small requests", 32_768, lfsTimeout)
+	g.grant = newGate("lock requests", grantSlotsPerCore*budget.CountCores(), lfsTimeout)
 	g.idle = newGate("streams and long polls", 65_536, time.Second)
 	g.changes = newGate("change lists", 128, lfsTimeout)
-	g.small.hasPriority, g.idle.hasPriority, g.changes.hasPriority = true, true, true
+	g.small.hasPriority, g.grant.hasPriority, g.idle.hasPriority, g.changes.hasPriority = true, true, true, true
 
 	g.batch = newGate("queries and batches", 4096, lfsTimeout)
 	g.list = newGate("lock lists", 1024, lfsTimeout)
@@ -86,11 +84,8 @@ func newGates() gates {
 	g.cloneTransfer = newGate("clones", 32, gitTimeout)
 	g.largeJSONBody = newGate("large JSON bodies", 8, lfsTimeout)
 	g.largeFetchBody = newGate("large fetch requests", 16, gitTimeout)
-	g.lockEncoding = newGate("lock lists being encoded", max(1, quarterOfCores), lfsTimeout)
-	g.refEncoding = newGate("ref lists being encoded", max(2, quarterOfCores), gitTimeout)
 	g.rendering = newGate("pages being rendered", max(4, quarterOfCores), lfsTimeout)
 	g.clone = newGate("clones being packed", max(4, quarterOfCores), gitTimeout)
-	g.rendering.bulkInterval, g.clone.bulkInterval = renderingInterval, cloneInterval
 	return g
 }
 
@@ -98,11 +93,6 @@ func newGates() gates {
 func (g *gate) run(ctx context.Context, work func() error) error {
 	if g == nil {
 		return work()
-	}
-	if g.bulkInterval > 0 {
-		if err := budget.Throttle(ctx, g.bulkInterval); err != nil {
-			return err
-		}
 	}
 	user := budget.GetUser(ctx)
 	if err := g.slots.Acquire(ctx, user, g.waitTimeout); err != nil {
@@ -115,7 +105,7 @@ func (g *gate) run(ctx context.Context, work func() error) error {
 // admit takes a slot of class for call, and gives it an account unless it has priority.
 // After success, call dismiss.
 func (h *Handler) admit(call *exchange, class *gate) error {
-	if class == h.gates.small {
+	if class == h.gates.small || class == h.gates.grant {
 		h.config.Budget.NotePriorityRequest()
 	}
 	if err := class.slots.Acquire(call.ctx, call.caller.Name, class.waitTimeout); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/server/gzipsegment"
 )
@@ -30,24 +31,41 @@ func newTextFragment(text string) *fragment {
 	return &fragment{isShared: true, encode: func() ([]byte, error) { return []byte(text), nil }}
 }
 
-// getForm returns the text or, if isCompressed, the segment. It does any work inside encoding.
-func (f *fragment) getForm(ctx context.Context, encoding *gate, isCompressed bool) (text []byte, segment *gzipsegment.Segment, err error) {
+// getForm returns the text or, if isCompressed, the segment. With isLong, it does any work inside budget.Compute.
+func (f *fragment) getForm(ctx context.Context, isLong, isCompressed bool) (text []byte, segment *gzipsegment.Segment, err error) {
+	// loadForm leaves text and segment as they are stored, and reports whether they have the form.
+	loadForm := func() bool {
+		text, segment = f.text, f.segment
+		return isCompressed && segment != nil || !isCompressed && text != nil
+	}
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if text, segment = f.text, f.segment; isCompressed && segment != nil || !isCompressed && text != nil {
+	hasForm := loadForm()
+	f.mutex.Unlock()
+	if hasForm {
 		return text, segment, nil
 	}
-	err = encoding.run(ctx, func() error {
+	// Other users need the mutex, so it is not held during the wait for a core.
+	encodeForm := func() error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if loadForm() {
+			return nil
+		}
 		encoded, err := f.encode()
 		if isCompressed {
 			segment = gzipsegment.Compress(encoded)
 		} else {
 			text = encoded
 		}
+		if err == nil && f.isShared {
+			f.text, f.segment = text, segment
+		}
 		return err
-	})
-	if err == nil && f.isShared {
-		f.text, f.segment = text, segment
+	}
+	if isLong {
+		err = budget.Compute(ctx, encodeForm)
+	} else {
+		err = encodeForm()
 	}
 	return text, segment, err
 }
@@ -59,17 +77,16 @@ type fragmentWriter struct {
 	err         error
 
 	// These are nil for a short reply, and compressor also for a client without gzip.
-	encoding   *gate
 	buffer     *bufio.Writer
 	compressor *gzipsegment.Writer
 }
 
-// newFragmentWriter uses encoding only if isLong, so that a lookup of one path
+// newFragmentWriter waits for the budget only if isLong, so that a lookup of one path
 // or ref never waits behind long lists.
-func newFragmentWriter(call *exchange, isLong bool, encoding *gate) *fragmentWriter {
+func newFragmentWriter(call *exchange, isLong bool) *fragmentWriter {
 	writer := &fragmentWriter{ctx: call.ctx, destination: call}
 	if isLong {
-		writer.encoding, writer.buffer = encoding, listBuffers.Get()
+		writer.buffer = listBuffers.Get()
 		writer.buffer.Reset(call)
 		writer.destination = writer.buffer
 		if call.negotiateGzip() {
@@ -88,7 +105,7 @@ func (w *fragmentWriter) writeFragment(next *fragment) {
 	if w.err != nil {
 		return
 	}
-	text, segment, err := next.getForm(w.ctx, w.encoding, w.compressor != nil)
+	text, segment, err := next.getForm(w.ctx, w.buffer != nil, w.compressor != nil)
 	w.err = err
 	w.writeEncoded(text, func() *gzipsegment.Segment { return segment })
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/storage/blobstore"
@@ -254,11 +253,6 @@ func (h *Handler) uploadObject(call *exchange) error {
 		return err
 	}
 	isBulk := call.getParameter("bulk") == "true"
-	if isBulk {
-		if err := budget.Throttle(call.ctx, bulkUploadInterval); err != nil {
-			return err
-		}
-	}
 	objects, user := h.config.Objects, call.caller.Name
 	put := func(ctx context.Context, content io.Reader) error {
 		content = &authorizedBody{source: content, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}

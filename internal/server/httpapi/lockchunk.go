@@ -103,7 +103,7 @@ type lockArray struct {
 func (h *Handler) writeLockList(call *exchange, nextCursor string, arrays ...lockArray) error {
 	call.setJSONContentType()
 	isLong := slices.ContainsFunc(arrays, func(array lockArray) bool { return len(array.chunks) > 1 })
-	writer := newFragmentWriter(call, isLong, h.gates.lockEncoding)
+	writer := newFragmentWriter(call, isLong)
 	separator := "{"
 	for _, array := range arrays {
 		writer.writeText(separator + `"` + array.name + `":[`)

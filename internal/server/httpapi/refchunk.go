@@ -65,7 +65,7 @@ func (h *Handler) writeRefReply(call *exchange, reply gitproto.RefReply) error {
 	for _, run := range runs {
 		refCount += len(run)
 	}
-	writer := newFragmentWriter(call, refCount > maxShortRefCount, h.gates.refEncoding)
+	writer := newFragmentWriter(call, refCount > maxShortRefCount)
 	writer.writeText(string(reply.Preamble))
 	for _, run := range runs {
 		writer.writeFragment(&h.refChunks.getChunk(call.repository, reply.Format, run).fragment)

@@ -52,12 +52,12 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"GET " + lfsRoot + "/objects/{oid}", accessRead, gates.download, h.downloadObject},
 		{"PUT " + lfsRoot + "/objects/{oid}", accessWrite, gates.upload, h.uploadObject},
 
-		{"POST " + lfsRoot + "/locks", accessWrite, gates.small, withJSONBody(h, maxSmallBodySize, h.createLFSLock)},
+		{"POST " + lfsRoot + "/locks", accessWrite, gates.grant, withJSONBody(h, maxSmallBodySize, h.createLFSLock)},
 		{"POST " + lfsRoot + "/locks/{id}/unlock", accessWrite, gates.small, serveJSON(h, maxSmallBodySize, h.releaseLFSLock)},
 		{"GET " + lfsRoot + "/locks", accessRead, gates.list, h.listLFSLocks},
 		{"POST " + lfsRoot + "/locks/verify", accessWrite, gates.list, withJSONBody(h, maxSmallBodySize, h.verifyLFSLocks)},
 
-		{"POST " + repositoryRoot + "/locks", accessWrite, gates.small, serveJSON(h, maxBatchBodySize, h.lockFiles)},
+		{"POST " + repositoryRoot + "/locks", accessWrite, gates.grant, serveJSON(h, maxBatchBodySize, h.lockFiles)},
 		{"POST " + repositoryRoot + "/locks/release", accessWrite, gates.small, serveUpdate(h, maxBatchBodySize, service.Locks.Release)},
 		{"POST " + repositoryRoot + "/locks/cancel", accessRead, gates.small, serveUpdate(h, maxBatchBodySize, service.Locks.CancelLockRequests)},
 		{"POST " + repositoryRoot + "/locks/queue", accessWrite, gates.idle, serveUpdate(h, maxBatchBodySize, service.Locks.WaitInQueue)},

@@ -74,7 +74,7 @@ func (h *Handler) listChanges(call *exchange) error {
 	call.setJSONContentType()
 	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
 	isLong := slices.ContainsFunc(changes.Records, func(run *feed.Message) bool { return len(run.Text) >= minCompressedSize })
-	writer := newFragmentWriter(call, isLong, nil)
+	writer := newFragmentWriter(call, isLong)
 	writer.writeText(beforeRecords + "[")
 	for index, run := range changes.Records {
 		if index > 0 {
