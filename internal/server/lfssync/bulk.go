@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/gob"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/peer"
@@ -237,13 +240,14 @@ func (u *Uploader) runGroup(group *uploadGroup) {
 }
 
 func (u *Uploader) sendGroup(ctx context.Context, address peer.Address, group *uploadGroup) error {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(group.contents); err != nil {
-		return err
-	}
-	request, err := peer.NewRequest(ctx, http.MethodPut, pathLFSGroup+group.repository, &encoded)
+	request, err := peer.NewRequest(ctx, http.MethodPut, pathLFSGroup+group.repository, nil)
 	if err != nil {
 		return err
+	}
+	request.Body, request.ContentLength = encodeGroup(group.contents)
+	request.GetBody = func() (io.ReadCloser, error) {
+		body, _ := encodeGroup(group.contents)
+		return body, nil
 	}
 	body, err := u.peers.Transfer(address, request)
 	if err != nil {
@@ -252,10 +256,38 @@ func (u *Uploader) sendGroup(ctx context.Context, address peer.Address, group *u
 	return body.Close()
 }
 
+// encodeGroup returns each of contents after its length, without a copy, and the total size.
+func encodeGroup(contents [][]byte) (_ io.ReadCloser, size int64) {
+	buffers := make(net.Buffers, 0, 2*len(contents))
+	for _, content := range contents {
+		buffers = append(buffers, protowire.AppendVarint(nil, uint64(len(content))), content)
+		size += int64(protowire.SizeBytes(len(content)))
+	}
+	return io.NopCloser(&buffers), size
+}
+
+// readGroup decodes a result of encodeGroup that has size bytes.
+func readGroup(source io.Reader, size int64) (contents [][]byte, _ error) {
+	if size < 0 || size > 2*maxGroupBytes {
+		return nil, fmt.Errorf("a group of LFS objects has the invalid size %d", size)
+	}
+	encoded := make([]byte, size)
+	if _, err := io.ReadFull(source, encoded); err != nil {
+		return nil, err
+	}
+	for len(encoded) > 0 {
+		content, length := protowire.ConsumeBytes(encoded)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		contents, encoded = append(contents, content), encoded[length:]
+	}
+	return contents, nil
+}
+
 func (u *Uploader) handlePutGroup(writer http.ResponseWriter, request *http.Request) {
 	body := &lfspeer.DeadlineReader{Source: request.Body, Controller: http.NewResponseController(writer)}
-	var contents [][]byte
-	err := gob.NewDecoder(io.LimitReader(body, 2*maxGroupBytes)).Decode(&contents)
+	contents, err := readGroup(body, request.ContentLength)
 	if err == nil {
 		err = u.storeGroup(u.local.YieldToClients(request.Context()), request.PathValue("repository"), contents)
 	}

@@ -9,19 +9,20 @@ import (
 	"path/filepath"
 	"sync"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/storage/diskspace"
 )
 
 const copyBufferSize = 256 << 10
 
-var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+var copyBuffers = freelist.New(func() []byte { return make([]byte, copyBufferSize) })
 
 // CopyBuffered is io.Copy with a large pooled buffer. It hides ReadFrom and
 // WriteTo, whose fallbacks allocate small buffers of their own.
 func CopyBuffered(destination io.Writer, source io.Reader) (int64, error) {
-	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+	buffer := copyBuffers.Get()
 	defer copyBuffers.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
+	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
 }
 
 // Spool is the temporary file that receives one object. Readers follow the

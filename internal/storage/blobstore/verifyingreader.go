@@ -83,7 +83,7 @@ func startHasher() *backgroundHasher {
 		hash := sha256.New()
 		for chunk := range hasher.chunks {
 			hash.Write(chunk)
-			copyBuffers.Put((*[copyBufferSize]byte)(chunk[:copyBufferSize]))
+			copyBuffers.Put(chunk[:copyBufferSize])
 		}
 		hasher.sum <- ID(hash.Sum(nil))
 	}()
@@ -92,7 +92,7 @@ func startHasher() *backgroundHasher {
 
 // add queues a copy of at most copyBufferSize bytes.
 func (h *backgroundHasher) add(data []byte) {
-	h.chunks <- append(copyBuffers.Get().(*[copyBufferSize]byte)[:0], data...)
+	h.chunks <- append(copyBuffers.Get()[:0], data...)
 }
 
 func (h *backgroundHasher) finish() ID {
