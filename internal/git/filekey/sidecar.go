@@ -41,8 +41,9 @@ func ListGroupKeys(key Key) []Key {
 	owner := GetGroupKey(key)
 	keys := append(make([]Key, 0, 1+len(SidecarSuffixes)), owner)
 	for _, suffix := range SidecarSuffixes {
-		if _, isSidecar := GetSidecarOwner(owner + Key(suffix)); isSidecar {
-			keys = append(keys, owner+Key(suffix))
+		sidecar := owner + Key(suffix)
+		if _, isSidecar := GetSidecarOwner(sidecar); isSidecar {
+			keys = append(keys, sidecar)
 		}
 	}
 	return keys

@@ -22,7 +22,7 @@ const (
 	fingerprintSize = 8
 )
 
-// UpdateOnce is update for a request that returns a reply. If the request has
+// UpdateOnce is Evaluator.Update for a request that returns a reply. If the request has
 // an id, the reply is stored with the writes and answers every repetition.
 func UpdateOnce[Reply any](ctx context.Context, s *Evaluator, request Request, required state.Role, body any,
 	evaluate func(*Session) (Reply, error),
@@ -33,7 +33,7 @@ func UpdateOnce[Reply any](ctx context.Context, s *Evaluator, request Request, r
 // UpdateFunc runs evaluate in a write session, possibly more than once.
 type UpdateFunc func(evaluate func(*Session) error) error
 
-// RunUpdateOnce is UpdateOnce with runUpdate instead of Service.update.
+// RunUpdateOnce is UpdateOnce with runUpdate instead of Evaluator.Update.
 func RunUpdateOnce[Reply any](request Request, body any, runUpdate UpdateFunc, evaluate func(*Session) (Reply, error)) (Reply, error) {
 	var reply Reply
 	if len(request.RequestID) > MaxRequestIDLength || strings.ContainsRune(request.RequestID, 0) {
@@ -45,7 +45,7 @@ func RunUpdateOnce[Reply any](request Request, body any, runUpdate UpdateFunc, e
 	}
 	var refusal *api.Refusal
 	err = runUpdate(func(current *Session) (err error) {
-		if request.RequestID == "" {
+		if current.Request.RequestID == "" {
 			reply, err = evaluate(current)
 		} else {
 			reply, err = evaluateOnce(current, &identity, evaluate)

@@ -43,7 +43,7 @@ func (s *Service) Lock(ctx context.Context, request evaluation.Request, body api
 	return reply, err
 }
 
-// lockWithTimeout is lockWithinQuota, and refuses a request that is undecided after s.lockTimeout.
+// lockWithTimeout is lockWithinQuota, and refuses a request that is undecided after s.Timeout.
 func (s *Service) lockWithTimeout(ctx context.Context, request evaluation.Request, body api.LockRequest) (api.LockList, *withdrawal.Grant, error) {
 	if len(body.Paths) > maxTimedLockPathCount {
 		return s.lockWithinQuota(ctx, request, body)
@@ -133,7 +133,7 @@ func evaluateLock(
 		}
 		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)
 		grant = &withdrawal.Grant{
-			Owner: withdrawal.GetLockOwner(request), RequestID: request.RequestID, ReadSequence: current.View.GetSequence(),
+			Owner: withdrawal.GetLockOwner(current.Request), RequestID: current.Request.RequestID, ReadSequence: current.View.GetSequence(),
 		}
 		// A late copy of a holder's request must not follow a release.
 		current.RecordsOutcome = true

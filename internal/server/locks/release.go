@@ -29,7 +29,7 @@ func (s *Service) Release(ctx context.Context, request evaluation.Request, body 
 		current.Txn.ExpectKeys(keysPerFile * len(lockIDs))
 		reply := api.ReleaseReply{Released: make([]api.Lock, 0, len(lockIDs)), Gone: []api.GoneLock{}}
 		for _, lockID := range lockIDs {
-			held := current.View.FindLock(request.Repository, lockID)
+			held := current.View.FindLock(current.Request.Repository, lockID)
 			switch {
 			case held != nil:
 				if err := releaseLock(current, held, body); err != nil {
