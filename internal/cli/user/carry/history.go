@@ -264,7 +264,7 @@ func (h *History) ListFiles(isSelected func(filekey.Key) bool) []File {
 }
 
 // FindPushableCarry returns the oldest unpushed commit if it is a carry with nothing of the user's, or else zero.
-func (h *History) FindPushableCarry(ctx context.Context) (oid.ID, error) {
+func (h *History) FindPushableCarry() (oid.ID, error) {
 	if len(h.commits) == 0 || len(h.filesByCommit[h.commits[0]]) == 0 {
 		return oid.Zero, nil
 	}

@@ -138,7 +138,7 @@ func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operat
 			untrackedPaths = append(untrackedPaths, change.Path)
 		}
 	}
-	return isUnstaged, checkUntrackedPaths(ctx, repo, untrackedPaths, cmp.Or(target, repo.Head), isUnstaged)
+	return isUnstaged, checkUntrackedPaths(repo, untrackedPaths, cmp.Or(target, repo.Head), isUnstaged)
 }
 
 // UntrackedCollisionError reports untracked files that an abort would delete to put a file in place of a directory, or the reverse.
@@ -150,7 +150,7 @@ func (e *UntrackedCollisionError) Error() string {
 
 // checkUntrackedPaths returns an UntrackedCollisionError for those of untrackedPaths that collide with a file that an abort to
 // the commit target writes. Git's own check misses them in a sparse checkout. isUnstaged is the result of listPathsResetByAbort.
-func checkUntrackedPaths(ctx context.Context, repo *gitrepo.Repository, untrackedPaths []string, target oid.ID, isUnstaged map[string]bool) error {
+func checkUntrackedPaths(repo *gitrepo.Repository, untrackedPaths []string, target oid.ID, isUnstaged map[string]bool) error {
 	if len(untrackedPaths) == 0 {
 		return nil
 	}

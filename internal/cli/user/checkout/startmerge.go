@@ -36,7 +36,7 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 	if err != nil {
 		return err
 	}
-	tree, conflicts, err := labelConflicts(ctx, repo, commit.Tree, textConflicts)
+	tree, conflicts, err := labelConflicts(repo, commit.Tree, textConflicts)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 }
 
 // labelConflicts names this branch's side HEAD in the markers of paths. It returns the new tree, and its files at paths.
-func labelConflicts(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, paths []string) (oid.ID, []trees.File, error) {
+func labelConflicts(repo *gitrepo.Repository, tree oid.ID, paths []string) (oid.ID, []trees.File, error) {
 	var files []trees.File
 	var contents [][]byte
 	for _, path := range paths {

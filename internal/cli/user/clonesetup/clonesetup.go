@@ -103,7 +103,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := installPushHook(repo, options); err != nil {
 		return SetupResult{}, err
 	}
-	if err := installIndexHook(ctx, repo, reporter); err != nil {
+	if err := installIndexHook(repo, reporter); err != nil {
 		return SetupResult{}, err
 	}
 	clone, err := workspace.OpenAs(ctx, directory, credentials, reporter)

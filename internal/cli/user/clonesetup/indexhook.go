@@ -13,7 +13,7 @@ import (
 )
 
 // installIndexHook leaves a core.hooksPath alone, which other clones may share.
-func installIndexHook(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter) error {
+func installIndexHook(repo *gitrepo.Repository, reporter notice.Reporter) error {
 	program, err := FindProgram()
 	isInstalled := false
 	if err == nil && repo.Config.Get("core.hookspath") == "" {

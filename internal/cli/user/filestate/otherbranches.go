@@ -56,8 +56,6 @@ func IsDivergentEdit(ctx context.Context, repo *gitrepo.Repository, edit BranchE
 	}
 	// The lock does not cover the branch of another working copy.
 	worktree, err := repo.OpenWorktree(ctx, edit.branch)
-	if worktree != nil {
-	}
 	if worktree != nil || err != nil {
 		return false, err
 	}

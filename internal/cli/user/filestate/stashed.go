@@ -29,7 +29,7 @@ func FindStashedEdits(ctx context.Context, repo *gitrepo.Repository, locks []api
 	}
 	// The newest entry is last, so that its advice replaces any other.
 	for _, stash := range slices.Backward(stashes) {
-		if err := addStashedEdits(ctx, repo, stash, locksByKey, edits); err != nil {
+		if err := addStashedEdits(repo, stash, locksByKey, edits); err != nil {
 			return nil, err
 		}
 	}
@@ -39,7 +39,7 @@ func FindStashedEdits(ctx context.Context, repo *gitrepo.Repository, locks []api
 // addStashedEdits leaves out an edit that was applied and committed, and one that
 // a later edit has superseded. Otherwise a forgotten entry would block every unlock.
 func addStashedEdits(
-	ctx context.Context, repo *gitrepo.Repository, stash snapshot.Stash, locksByKey map[filekey.Key]api.Lock, edits LockedEdits,
+	repo *gitrepo.Repository, stash snapshot.Stash, locksByKey map[filekey.Key]api.Lock, edits LockedEdits,
 ) error {
 	changes := slices.DeleteFunc(stash.Changes, func(change trees.Difference) bool {
 		_, isLocked := locksByKey[filekey.FromPath(change.New.Path)]

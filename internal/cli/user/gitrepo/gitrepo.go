@@ -256,6 +256,7 @@ func (repo *Repository) GetWorktree() worktree.Worktree {
 	return worktree.Worktree{Root: repo.Root, GitDirectory: repo.GitDirectory}
 }
 
+// IgnoreAbsence returns err unless it reports an absent file.
 func IgnoreAbsence(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

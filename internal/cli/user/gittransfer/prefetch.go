@@ -84,6 +84,7 @@ func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
 	return isPrefetched
 }
 
+// FetchMissingBlobs downloads the blobs of those of files that the clone lacks.
 func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
 	blobs := make([]oid.ID, len(files))
 	for index, file := range files {

@@ -18,7 +18,7 @@ func (g *Guard) findDroppedSubmit(ctx context.Context, branch api.Branch, isCutO
 		return oid.Zero, oid.Zero, err
 	}
 	for _, sent := range slices.Backward(sentCommits) {
-		if isKept, err := isInLocalBranch(ctx, g.repo, sent, commit); err != nil {
+		if isKept, err := isInLocalBranch(g.repo, sent, commit); err != nil {
 			return oid.Zero, oid.Zero, err
 		} else if isKept {
 			continue
@@ -37,7 +37,7 @@ func (g *Guard) findDroppedSubmit(ctx context.Context, branch api.Branch, isCutO
 
 // isInLocalBranch reports whether sent is an ancestor of HEAD or of submitted, which is HEAD without its withheld carries.
 // It starts no process if s.repo.BaseRevision is sent, or the merge that landed it.
-func isInLocalBranch(ctx context.Context, repo *gitrepo.Repository, sent, submitted oid.ID) (bool, error) {
+func isInLocalBranch(repo *gitrepo.Repository, sent, submitted oid.ID) (bool, error) {
 	if base, err := repo.Objects.ReadCommit(repo.BaseRevision); err == nil && (sent == repo.BaseRevision || slices.Contains(base.Parents, sent)) {
 		return true, nil
 	}

@@ -51,7 +51,7 @@ func FindDroppedCommits(ctx context.Context, repo *gitrepo.Repository, pushedTip
 func findDroppedBy(
 	ctx context.Context, repo *gitrepo.Repository, pushedTip oid.ID, oldTips, newTips []oid.ID, subjects []string,
 ) (DroppedCommits, error) {
-	tip, err := findNewestDropped(ctx, repo, pushedTip, oldTips)
+	tip, err := findNewestDropped(repo, pushedTip, oldTips)
 	if err != nil || tip.IsZero() {
 		return DroppedCommits{}, err
 	}
@@ -105,7 +105,7 @@ func isRepublished(ctx context.Context, repo *gitrepo.Repository, originalTip, r
 
 // findNewestDropped returns the newest ancestor of pushedTip that one of oldTips has and HEAD lacks, or zero.
 // "git merge-base" would walk the history back to the oldest of oldTips.
-func findNewestDropped(ctx context.Context, repo *gitrepo.Repository, pushedTip oid.ID, oldTips []oid.ID) (oid.ID, error) {
+func findNewestDropped(repo *gitrepo.Repository, pushedTip oid.ID, oldTips []oid.ID) (oid.ID, error) {
 	if len(oldTips) == 0 {
 		return oid.Zero, nil
 	}

@@ -48,7 +48,7 @@ func ListFileCommits(
 			}
 			sourcePath, isKnown := sourcePaths[id]
 			if !isKnown {
-				sourcePath, err = findIdenticalSource(ctx, repo, commit.Parents[0], id, path)
+				sourcePath, err = findIdenticalSource(repo, commit.Parents[0], id, path)
 			}
 			if err != nil {
 				return nil, err
@@ -63,7 +63,7 @@ func ListFileCommits(
 }
 
 // findIdenticalSource returns the file that commit deleted while it created path with the same content, or "".
-func findIdenticalSource(ctx context.Context, repo *gitrepo.Repository, parent, commit oid.ID, path string) (string, error) {
+func findIdenticalSource(repo *gitrepo.Repository, parent, commit oid.ID, path string) (string, error) {
 	versions, err := repo.Trees.LookUpVersions(path, parent, commit)
 	if err != nil || versions[1].IsAbsent() {
 		return "", err

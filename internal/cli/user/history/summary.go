@@ -60,7 +60,7 @@ func GetCommitterEmail(ctx context.Context, repo *gitrepo.Repository) (string, e
 }
 
 // DiffWithParent returns the differences between commit and its first parent.
-func DiffWithParent(ctx context.Context, repo *gitrepo.Repository, commit oid.ID) ([]trees.Difference, error) {
+func DiffWithParent(repo *gitrepo.Repository, commit oid.ID) ([]trees.Difference, error) {
 	parsed, err := repo.Objects.ReadCommit(commit)
 	if err != nil {
 		return nil, err

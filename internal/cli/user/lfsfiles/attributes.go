@@ -40,7 +40,7 @@ func TrackWithLFS(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, 
 	for _, directory := range slices.Sorted(maps.Keys(linesByDirectory)) {
 		slices.Sort(linesByDirectory[directory])
 		text := strings.Join(linesByDirectory[directory], "")
-		file, err := prependText(ctx, repo, commit, directory+gitattr.FileName, text)
+		file, err := prependText(repo, commit, directory+gitattr.FileName, text)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +126,7 @@ func SelectByFilter(
 }
 
 // prependText stores the file at filePath in commit, which may be absent, with text at its start.
-func prependText(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, filePath, text string) (trees.File, error) {
+func prependText(repo *gitrepo.Repository, commit oid.ID, filePath, text string) (trees.File, error) {
 	const byteOrderMark = "\ufeff"
 	file, err := repo.Trees.LookUpFile(commit, filePath)
 	if err != nil {

@@ -39,7 +39,7 @@ func ListAbsentVersions(ctx context.Context, repo *gitrepo.Repository, tip oid.I
 	}
 	commits, err := history.ListUnpushed(ctx, repo, tip)
 	for _, commit := range commits {
-		differences, err := history.DiffWithParent(ctx, repo, commit)
+		differences, err := history.DiffWithParent(repo, commit)
 		if err != nil {
 			return nil, err
 		}

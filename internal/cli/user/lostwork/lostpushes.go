@@ -21,7 +21,7 @@ func (c *refCheck) markLostWrites(ctx context.Context) error {
 	if err := connection.RequireCurrent(isStale, err); err != nil {
 		return err
 	}
-	updates, graph, now := slices.Clone(c.record.Updates), NewCommitGraph(ctx, c.repo), time.Now()
+	updates, graph, now := slices.Clone(c.record.Updates), NewCommitGraph(c.repo), time.Now()
 	for _, branch := range c.listCheckedBranches() {
 		if reflog := c.reflogs[branch]; len(reflog) > 0 {
 			updates = resend.AddReflogPushes(updates, branch, reflog, graph, now)
@@ -64,7 +64,7 @@ func (c *refCheck) settleObsoleteUpdates(ctx context.Context) error {
 	}
 	isMissing, err := positions.FindMissingRevisions(ctx, c.server, queries)
 	var obsolete []localstate.RefUpdate
-	graph := NewCommitGraph(ctx, c.repo)
+	graph := NewCommitGraph(c.repo)
 	for index, update := range c.record.Updates {
 		if update.IsLost && (update.IsFastForward() && !isMissing[resend.BuildUpdateQuery(update)] ||
 			resend.IsSuperseded(update, c.record.Updates[index+1:], graph)) {

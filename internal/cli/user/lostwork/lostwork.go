@@ -220,7 +220,7 @@ func (c *refCheck) runPerBranch(ctx context.Context) (missing []MissingWork, _ e
 
 // ArchiveWork ends the reports of work and of its lost pushes, and leaves its commits in the clone.
 func ArchiveWork(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store, work MissingWork) (archivedName string, _ error) {
-	graph := NewCommitGraph(ctx, repo)
+	graph := NewCommitGraph(repo)
 	err := store.UpdatePushRecord(func(record *localstate.PushRecord) {
 		record.SettleUpdates(func(update localstate.RefUpdate) bool {
 			pushed := cmp.Or(update.Submitted, update.NewTip)

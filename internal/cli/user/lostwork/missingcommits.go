@@ -90,7 +90,7 @@ type CommitGraph struct {
 }
 
 // NewCommitGraph returns a graph in which a commit that the clone lacks has no merge base.
-func NewCommitGraph(ctx context.Context, repo *gitrepo.Repository) *CommitGraph {
+func NewCommitGraph(repo *gitrepo.Repository) *CommitGraph {
 	return &CommitGraph{findMergeBase: func(left, right oid.ID) (oid.ID, error) {
 		if !repo.Objects.Has(left) || !repo.Objects.Has(right) {
 			return oid.Zero, nil

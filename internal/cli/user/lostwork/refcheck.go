@@ -65,7 +65,7 @@ func (c *refCheck) run(ctx context.Context) ([]MissingWork, error) {
 	if err := c.settleObsoleteUpdates(ctx); err != nil {
 		return nil, err
 	}
-	tips, err := c.listCheckedTips(ctx)
+	tips, err := c.listCheckedTips()
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (c *refCheck) listCheckedBranches() []string {
 
 // listCheckedTips fills c.lostPushes. It returns their tips, the kept refs, and the tips of the checked remote-tracking
 // refs. It adds the earlier tips of the used ones, since a fetch may already have replaced them.
-func (c *refCheck) listCheckedTips(ctx context.Context) ([]history.KeptRef, error) {
+func (c *refCheck) listCheckedTips() ([]history.KeptRef, error) {
 	tips, kinds := slices.Clone(c.kept), map[string]history.KeptKind{}
 	for _, ref := range c.kept {
 		kinds[ref.Branch] = ref.Kind
@@ -194,7 +194,7 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []history.KeptR
 	if err != nil {
 		return nil, err
 	}
-	graph := NewCommitGraph(ctx, c.repo)
+	graph := NewCommitGraph(c.repo)
 	var current []history.KeptRef
 	for _, candidate := range candidates {
 		if c.isRemovedByClone(candidate, graph) {

@@ -188,7 +188,7 @@ func applyMergeReply(ctx context.Context, repo *gitrepo.Repository, server *conn
 			plan.TextConflicts = append(plan.TextConflicts, file.Path)
 		}
 	}
-	plan.Tree, err = rewrite.ReplaceInMerge(ctx, repo, merge, append(files, lostEdits...))
+	plan.Tree, err = rewrite.ReplaceInMerge(repo, merge, append(files, lostEdits...))
 	if errors.Is(err, trees.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
 		plan.Tree, plan.UndecidedPaths, err = merge.Tree, append(plan.UndecidedPaths, merge.Conflicts...), nil

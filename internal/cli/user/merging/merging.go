@@ -242,7 +242,7 @@ func (m *Merger) BuildMerge(ctx context.Context, job *mergeJob) error {
 	}
 	plan, err := mergeplan.PlanMerge(ctx, m.repo, m.server, merge, job.MergeContext)
 	if err == nil {
-		err = decideWholeFileConflicts(ctx, m.repo, merge, job.MergeContext, &plan)
+		err = decideWholeFileConflicts(m.repo, merge, job.MergeContext, &plan)
 	}
 	if err == nil {
 		job.relocations, err = mergeplan.AddRelocationConflicts(ctx, m.repo, merge, &plan)
@@ -273,7 +273,7 @@ func (m *Merger) BuildMerge(ctx context.Context, job *mergeJob) error {
 
 // decideWholeFileConflicts applies the choices of shared to the text conflicts in which a side is a symbolic link, an
 // LFS pointer or binary, or marks them as undecided. The working tree cannot show both sides of those with conflict markers.
-func decideWholeFileConflicts(ctx context.Context, repo *gitrepo.Repository, merge rewrite.Merge, shared mergeplan.MergeContext, plan *mergeplan.MergePlan) (err error) {
+func decideWholeFileConflicts(repo *gitrepo.Repository, merge rewrite.Merge, shared mergeplan.MergeContext, plan *mergeplan.MergePlan) (err error) {
 	var textConflicts []string
 	var chosenFiles []trees.File
 	for _, path := range plan.TextConflicts {

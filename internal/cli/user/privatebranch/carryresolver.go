@@ -38,13 +38,13 @@ func NewCarryResolver(ctx context.Context, repo *gitrepo.Repository, server *con
 		default:
 			return resolution, nil
 		}
-		resolution.Tree, err = replaceCarriedVersions(ctx, repo, resolution.Tree, editedFiles, ownTree)
+		resolution.Tree, err = replaceCarriedVersions(repo, resolution.Tree, editedFiles, ownTree)
 		return resolution, err
 	}
 }
 
 // replaceCarriedVersions returns tree with the version in ownTree of each of carriedFiles that tree has.
-func replaceCarriedVersions(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, carriedFiles []carry.File, ownTree oid.ID) (oid.ID, error) {
+func replaceCarriedVersions(repo *gitrepo.Repository, tree oid.ID, carriedFiles []carry.File, ownTree oid.ID) (oid.ID, error) {
 	var replacements []trees.File
 	for _, carried := range carriedFiles {
 		merged, err := repo.Trees.LookUpInTree(tree, carried.Path)

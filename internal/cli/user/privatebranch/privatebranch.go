@@ -168,7 +168,7 @@ func (m *Manager) UpdatePrivateBranch(ctx context.Context, local localcarry.Loca
 	if err != nil {
 		return err
 	}
-	commit, err := history.FindPushableCarry(ctx)
+	commit, err := history.FindPushableCarry()
 	if err != nil {
 		return err
 	}

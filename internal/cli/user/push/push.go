@@ -148,7 +148,7 @@ func (p *Pusher) pushToReplica(ctx context.Context, request gittransfer.PushRequ
 			notices = append(notices, message)
 		}
 	}
-	p.recordAcceptedPush(ctx, request, result)
+	p.recordAcceptedPush(request, result)
 	notice.NotifyInfo(p.reporter, notices)
 	return revision, nil
 }

@@ -57,12 +57,12 @@ func ReportRecordFailure(reporter notice.Reporter, err error) {
 }
 
 // recordAcceptedPush records request, which the server has accepted.
-func (p *Pusher) recordAcceptedPush(ctx context.Context, request gittransfer.PushRequest, result gittransfer.PushResult) {
+func (p *Pusher) recordAcceptedPush(request gittransfer.PushRequest, result gittransfer.PushResult) {
 	report := remote.PushReport{Options: request.Options, Messages: result.Messages}
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(p.server.Credentials.GetAccountName(), p.server.Remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
 		accepted := remote.AcceptedRef{Source: request.Commit.String(), Ref: request.Ref, OldTip: request.ReplacedTip}
-		update, err := resolveAcceptedRef(context.WithoutCancel(ctx), p.repo, accepted)
+		update, err := resolveAcceptedRef(p.repo, accepted)
 		if ReportRecordFailure(p.reporter, err); err == nil {
 			recordUpdates(p.store, p.reporter, report, update)
 		}
@@ -88,7 +88,7 @@ func RecordStockPush(ctx context.Context, remoteName string, report remote.PushR
 	}
 	var updates []localstate.RefUpdate
 	for _, accepted := range report.Accepted {
-		update, err := resolveAcceptedRef(ctx, repo, accepted)
+		update, err := resolveAcceptedRef(repo, accepted)
 		if ReportRecordFailure(reporter, err); err == nil && !cmp.Or(update.NewTip, update.RemovedTip).IsZero() {
 			updates = append(updates, update)
 			ReportRecordFailure(reporter, trackUpdate(ctx, repo, update))
@@ -106,7 +106,7 @@ func trackUpdate(ctx context.Context, repo *gitrepo.Repository, update localstat
 	return gittransfer.WriteTrackingRef(ctx, repo, branch, update.NewTip)
 }
 
-func resolveAcceptedRef(ctx context.Context, repo *gitrepo.Repository, accepted remote.AcceptedRef) (localstate.RefUpdate, error) {
+func resolveAcceptedRef(repo *gitrepo.Repository, accepted remote.AcceptedRef) (localstate.RefUpdate, error) {
 	update := localstate.RefUpdate{Ref: accepted.Ref, OldTip: accepted.OldTip, HasOldTip: true, RemovedTip: accepted.OldTip}
 	if accepted.Source == "" {
 		return update, nil

@@ -33,7 +33,7 @@ func ListRelocations(ctx context.Context, repo *gitrepo.Repository, ours, theirs
 		return nil, err
 	}
 	for _, sides := range [][2]oid.ID{{ours, theirs}, {theirs, ours}} {
-		pathsByDirectory, err := groupAddedPaths(ctx, repo, base, sides[0], sides[1])
+		pathsByDirectory, err := groupAddedPaths(repo, base, sides[0], sides[1])
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +57,7 @@ func ListRelocations(ctx context.Context, repo *gitrepo.Repository, ours, theirs
 }
 
 // groupAddedPaths returns the files that adder has added since base, by their nearest directory that base has, if remover lacks that.
-func groupAddedPaths(ctx context.Context, repo *gitrepo.Repository, base, adder, remover oid.ID) (map[string][]string, error) {
+func groupAddedPaths(repo *gitrepo.Repository, base, adder, remover oid.ID) (map[string][]string, error) {
 	differences, err := repo.Trees.Diff(base, adder)
 	if err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func MergeCommits(ctx context.Context, repo *gitrepo.Repository, ours, theirs oi
 	if merge.Base, err = repo.Ancestry.FindMergeBase(ours, theirs); err != nil {
 		return merge, err
 	}
-	err = removeDisplacedFiles(ctx, repo, &merge)
+	err = removeDisplacedFiles(repo, &merge)
 	return merge, err
 }
 
@@ -122,7 +122,7 @@ func PickCommit(ctx context.Context, repo *gitrepo.Repository, onto, commit oid.
 
 // removeDisplacedFiles undoes Git's renaming of a file to "PATH~COMMIT" where it meets a
 // directory or a symbolic link, and reports the conflict at PATH instead.
-func removeDisplacedFiles(ctx context.Context, repo *gitrepo.Repository, merge *Merge) (err error) {
+func removeDisplacedFiles(repo *gitrepo.Repository, merge *Merge) (err error) {
 	var displaced []trees.File
 	for index, path := range merge.Conflicts {
 		for _, side := range []oid.ID{merge.Ours, merge.Theirs} {

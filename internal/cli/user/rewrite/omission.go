@@ -42,14 +42,14 @@ func PlanOmission(ctx context.Context, repo *gitrepo.Repository, tip, onto oid.I
 
 // ListDependentPaths returns the paths that a copied commit of rewriting changes after an omitted one, unless
 // rewriting.Onto has the omitted version. A three-way merge would drop a revert of that version without a conflict.
-func ListDependentPaths(ctx context.Context, repo *gitrepo.Repository, rewriting Rewriting) ([]string, error) {
+func ListDependentPaths(repo *gitrepo.Repository, rewriting Rewriting) ([]string, error) {
 	omittedVersions, isDependent := map[string]trees.File{}, map[string]bool{}
 	for _, id := range rewriting.Commits {
 		commit, err := repo.Objects.ReadCommit(id)
 		if err != nil {
 			return nil, err
 		}
-		differences, err := history.DiffWithParent(ctx, repo, id)
+		differences, err := history.DiffWithParent(repo, id)
 		if err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSele
 		return nil, nil
 	}
 	unmerged, unmergedError := snapshot.ListUnmerged(ctx, repo)
-	differences, err := history.DiffWithParent(ctx, repo, picked)
+	differences, err := history.DiffWithParent(repo, picked)
 	if err := cmp.Or(unmergedError, err); err != nil {
 		return nil, err
 	}

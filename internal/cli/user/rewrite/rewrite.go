@@ -64,10 +64,10 @@ func Rewrite(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, rewritin
 			return oid.Zero, err
 		}
 	}
-	return r.findCopy(ctx, tip)
+	return r.findCopy(tip)
 }
 
-func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
+func (r rewriter) findCopy(commit oid.ID) (oid.ID, error) {
 	if copied, isCopied := r.copies[commit]; isCopied || r.Onto.IsZero() {
 		return cmp.Or(copied, commit), nil
 	}
@@ -87,7 +87,7 @@ func (r rewriter) copyCommit(ctx context.Context, id oid.ID) (oid.ID, error) {
 	copied.Message = cmp.Or(r.Messages[id], original.Message) + r.Note
 	copied.Parents = make([]oid.ID, len(original.Parents))
 	for index, parent := range original.Parents {
-		copied.Parents[index], err = r.findCopy(ctx, parent)
+		copied.Parents[index], err = r.findCopy(parent)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -139,7 +139,7 @@ func (r rewriter) repeatChanges(ctx context.Context, id oid.ID, original, copied
 func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent oid.ID) (oid.ID, error) {
 	repo := r.repo
 	if r.Onto.IsZero() {
-		inherited, isDisjoint, err := listInheritedFiles(ctx, repo, tree, oldParent, newParent)
+		inherited, isDisjoint, err := listInheritedFiles(repo, tree, oldParent, newParent)
 		if err != nil {
 			return oid.Zero, err
 		}
@@ -167,7 +167,7 @@ func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent
 
 // listInheritedFiles returns the files that newParent changes, and whether tree has oldParent's version of each.
 func listInheritedFiles(
-	ctx context.Context, repo *gitrepo.Repository, tree, oldParent, newParent oid.ID,
+	repo *gitrepo.Repository, tree, oldParent, newParent oid.ID,
 ) (files []trees.File, isDisjoint bool, err error) {
 	differences, err := repo.Trees.Diff(oldParent, newParent)
 	if err != nil {
@@ -282,7 +282,7 @@ func repeatResolutions(
 	if err != nil {
 		return Merge{}, err
 	}
-	isDroppedBlob, err := findDroppedBlobs(ctx, repo, original.Parents, parents, isDropped)
+	isDroppedBlob, err := findDroppedBlobs(repo, original.Parents, parents, isDropped)
 	if err != nil {
 		return Merge{}, err
 	}
@@ -314,7 +314,7 @@ func repeatResolutions(
 
 // findDroppedBlobs returns the blobs that oldParents have at dropped paths and that newParents do not have there.
 func findDroppedBlobs(
-	ctx context.Context, repo *gitrepo.Repository, oldParents, newParents []oid.ID, isDropped func(string) bool,
+	repo *gitrepo.Repository, oldParents, newParents []oid.ID, isDropped func(string) bool,
 ) (map[oid.ID]bool, error) {
 	isDroppedBlob := map[oid.ID]bool{}
 	for index, oldParent := range oldParents {

@@ -2,7 +2,6 @@ package rewrite
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
@@ -37,7 +36,7 @@ func RespellPath(repo *gitrepo.Repository, commit oid.ID, path string) (string, 
 
 // ReplaceInMerge is ReplaceFiles for merge.Tree. A file that one side has respelled gets only the new spelling,
 // whichever one it has in files. Git keeps both if both sides have edited it and it detects no rename.
-func ReplaceInMerge(ctx context.Context, repo *gitrepo.Repository, merge Merge, files []trees.File) (oid.ID, error) {
+func ReplaceInMerge(repo *gitrepo.Repository, merge Merge, files []trees.File) (oid.ID, error) {
 	files = slices.Clone(files)
 	var removals []trees.File
 	for index, file := range files {

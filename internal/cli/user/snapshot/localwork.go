@@ -38,7 +38,7 @@ func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error)
 			return nil, err
 		}
 		stash := Stash{Name: fmt.Sprintf("stash@{%d}", len(stashes)), Time: commit.Committer.Time}
-		if err := readStash(ctx, repo, entry.Commit, &stash); err != nil {
+		if err := readStash(repo, entry.Commit, &stash); err != nil {
 			return nil, err
 		}
 		stashes = append(stashes, stash)
@@ -46,7 +46,7 @@ func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error)
 	for _, name := range []string{"rebase-merge/autostash", "rebase-apply/autostash", gitrepo.AutostashRefName} {
 		if id := repo.ReadPseudoRef(name); !id.IsZero() {
 			stashes = append(stashes, Stash{})
-			err = readStash(ctx, repo, id, &stashes[len(stashes)-1])
+			err = readStash(repo, id, &stashes[len(stashes)-1])
 		}
 		if err != nil {
 			return nil, err
@@ -57,7 +57,7 @@ func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error)
 
 // readStash sets Parent and Changes. The commit has the working tree, and its
 // parents are HEAD, the index and, optionally, a commit of only the untracked files.
-func readStash(ctx context.Context, repo *gitrepo.Repository, id oid.ID, stash *Stash) error {
+func readStash(repo *gitrepo.Repository, id oid.ID, stash *Stash) error {
 	commit, err := repo.Objects.ReadCommit(id)
 	if err != nil || len(commit.Parents) < 2 {
 		return err
@@ -110,7 +110,7 @@ func ListOwnDifferences(ctx context.Context, repo *gitrepo.Repository, tip oid.I
 		if len(commit.Parents) > 1 || gitrepo.HasCarryTrailer(commit.Message) {
 			continue
 		}
-		differences, err := history.DiffWithParent(ctx, repo, id)
+		differences, err := history.DiffWithParent(repo, id)
 		if err != nil {
 			return nil, err
 		}

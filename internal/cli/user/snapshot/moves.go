@@ -86,7 +86,7 @@ func ListMovedPaths(ctx context.Context, repo *gitrepo.Repository, commit oid.ID
 func mapMovedPaths(
 	ctx context.Context, repo *gitrepo.Repository, commit oid.ID, isForward bool, isSelected func(filekey.Key) bool,
 ) (map[filekey.Key][]string, error) {
-	differences, err := history.DiffWithParent(ctx, repo, commit)
+	differences, err := history.DiffWithParent(repo, commit)
 	if err != nil {
 		return nil, err
 	}

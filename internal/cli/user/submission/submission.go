@@ -96,7 +96,7 @@ func PlanSubmission(ctx context.Context, repo *gitrepo.Repository, server *conne
 	if err != nil {
 		return result, err
 	}
-	isRepeated, err := findRepeatedDeletes(ctx, repo, result)
+	isRepeated, err := findRepeatedDeletes(repo, result)
 	if err != nil {
 		return result, err
 	}
@@ -117,7 +117,7 @@ func PlanSubmission(ctx context.Context, repo *gitrepo.Repository, server *conne
 
 // findRepeatedDeletes returns the omitted deletes that submitted.commit makes anyway, through a merge that lacks their
 // links, as one of another scope does. Without its carry, the server refuses such a delete as not based on the head.
-func findRepeatedDeletes(ctx context.Context, repo *gitrepo.Repository, submitted Submission) (map[filekey.Key]bool, error) {
+func findRepeatedDeletes(repo *gitrepo.Repository, submitted Submission) (map[filekey.Key]bool, error) {
 	isRepeated := map[filekey.Key]bool{}
 	for _, file := range submitted.Local.ListFiles(submitted.IsOmitted) {
 		if !file.IsAbsent() || file.IsMergeable {

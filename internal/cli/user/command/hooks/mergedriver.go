@@ -100,7 +100,7 @@ const (
 
 // planDriverFiles returns the server's plan, or nil if there is none, and the revision that stands for files.Theirs.
 func planDriverFiles(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, files DriverFiles) (_ *api.MergeReply, theirs string, _ error) {
-	commits, err := guessDriverCommits(ctx, repo)
+	commits, err := guessDriverCommits(repo)
 	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
 		return nil, "", err
 	}
@@ -143,7 +143,7 @@ func planDriverFiles(ctx context.Context, repo *gitrepo.Repository, server *conn
 
 // guessDriverCommits returns the base, ours and theirs, with zero for an unknown one. Git gives a
 // driver no commits, but "git merge" names the other side in a variable GITHEAD_<id>.
-func guessDriverCommits(ctx context.Context, repo *gitrepo.Repository) (commits []oid.ID, err error) {
+func guessDriverCommits(repo *gitrepo.Repository) (commits []oid.ID, err error) {
 	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: repo.Head, theirsIndex: oid.Zero}
 	if mergeHeads := listMergeHeads(); len(mergeHeads) == 1 {
 		commits[theirsIndex] = mergeHeads[0]

@@ -195,7 +195,7 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 // integrateRepair returns repaired on top of the server's tip. If that tip has merged part of a squashed source, the
 // squash is repeated on the tip: without their merge base, an asset that one of them moved would keep both paths.
 func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired mergeplan.Repair) (oid.ID, error) {
-	isShared, err := p.hasOtherMergeBase(ctx, repaired)
+	isShared, err := p.hasOtherMergeBase(repaired)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -211,7 +211,7 @@ func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired mergeplan.
 }
 
 // hasOtherMergeBase reports whether a squash of repaired would have another merge base on the server's tip.
-func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired mergeplan.Repair) (bool, error) {
+func (p *rescuePlanner) hasOtherMergeBase(repaired mergeplan.Repair) (bool, error) {
 	for index, source := range repaired.SquashedSources {
 		base, err := p.rescuer.repo.Ancestry.FindMergeBase(p.tip, source)
 		if err != nil || base != repaired.SquashedBases[index] {

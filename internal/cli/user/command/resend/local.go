@@ -138,7 +138,7 @@ func (r *resender) omitFromFollower(
 	}
 	var paths []string
 	if !r.options.Discards {
-		if paths, err = rewrite.ListDependentPaths(ctx, r.repo, rewriting); err != nil {
+		if paths, err = rewrite.ListDependentPaths(r.repo, rewriting); err != nil {
 			return err
 		}
 	}

@@ -91,7 +91,7 @@ func (r *resender) listLostUpdates(ctx context.Context, updates []localstate.Ref
 	} else if !last.RemovedTip.IsZero() {
 		summary = "The server has lost your forced push of " + last.NewTip.Abbreviate() + " to " + name
 	}
-	graph := lostwork.NewCommitGraph(ctx, r.repo)
+	graph := lostwork.NewCommitGraph(r.repo)
 	step := resend.FindManualStep(updates, tip, graph)
 	if step == resend.StepPush || step == resend.StepReplace {
 		r.manualTips[last.GetBranch()] = last.NewTip

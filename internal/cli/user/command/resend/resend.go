@@ -191,7 +191,7 @@ func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingW
 			updates = append(updates, localstate.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
 		}
 	}
-	graph := lostwork.NewCommitGraph(ctx, r.repo)
+	graph := lostwork.NewCommitGraph(r.repo)
 	for _, update := range updates {
 		branch := update.GetBranch()
 		tip, err := r.fetchServerTip(ctx, branch)

@@ -275,7 +275,7 @@ func (s *submitter) pushSubmission(
 	ctx context.Context, submitted submission.Submission, options commandline.SubmitOptions, isCutOff bool, plan *releasePlan, result *Result,
 ) (oid.ID, error) {
 	branch := submitted.Local.Branch
-	deleted, added, err := listDeletesAndCreates(ctx, s.repo, submitted.Commit)
+	deleted, added, err := listDeletesAndCreates(s.repo, submitted.Commit)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -336,7 +336,7 @@ func (s *submitter) registerBranchForSubmit(ctx context.Context) (api.Branch, er
 }
 
 // listDeletesAndCreates compares commit with the base revision, if there is one. It ignores letter case.
-func listDeletesAndCreates(ctx context.Context, repo *gitrepo.Repository, commit oid.ID) (deleted, added []string, err error) {
+func listDeletesAndCreates(repo *gitrepo.Repository, commit oid.ID) (deleted, added []string, err error) {
 	deleted, added = []string{}, []string{}
 	if repo.BaseRevision.IsZero() {
 		return deleted, added, nil

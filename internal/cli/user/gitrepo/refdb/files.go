@@ -149,11 +149,14 @@ func (f *filesFormat) listLoose(prefix string) (map[string]Ref, error) {
 	reads.SetLimit(maxConcurrentReads)
 	refs, root := map[string]Ref{}, f.getPath(prefix)
 	err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil && !isAbsence(err) {
+		if isAbsence(err) {
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 		name := prefix + filepath.ToSlash(path[len(root)+1:])
-		if err != nil || entry.IsDir() || !IsValidName(name) {
+		if entry.IsDir() || !IsValidName(name) {
 			return nil
 		}
 		reads.Go(func() error {
