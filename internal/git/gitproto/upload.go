@@ -17,6 +17,9 @@ type UploadRequest struct {
 	Fetch    *FetchRequest
 }
 
+// SmallBlobsFilter is the argument of a fetch that asks only for the blobs of fewer than SmallBlobLimit bytes, as LFS pointers are.
+const SmallBlobsFilter, SmallBlobLimit = "filter blob:limit=256", 256
+
 // FetchRequest summarizes a fetch, so that the server can answer it, or prepare
 // the repository before git upload-pack reads the same bytes.
 type FetchRequest struct {
@@ -29,6 +32,8 @@ type FetchRequest struct {
 	AcceptsThinPack, AcceptsOffsetDeltas bool
 	// OmitsBlobs reports the filter blob:none.
 	OmitsBlobs bool
+	// KeepsSmallBlobs reports SmallBlobsFilter, which also sets OmitsBlobs.
+	KeepsSmallBlobs bool
 	// HasDepthOne reports the argument "deepen 1".
 	HasDepthOne bool
 	// HasOtherArguments reports an argument that changes the reply and that the fields above do not describe.
@@ -150,6 +155,8 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		f.AcceptsOffsetDeltas = true
 	case "filter blob:none":
 		f.OmitsBlobs = true
+	case SmallBlobsFilter:
+		f.OmitsBlobs, f.KeepsSmallBlobs = true, true
 	case "deepen 1":
 		f.HasDepthOne = true
 	case "include-tag":

@@ -149,7 +149,7 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		}
 	}
 	if isClone(repository, fetch) {
-		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne && repository.HasSpaceForClone() {
+		if isPlain && !fetch.KeepsSmallBlobs && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne && repository.HasSpaceForClone() {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
 		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })
@@ -179,7 +179,7 @@ func (h *Handler) runUploadPack(
 func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (gitstore.Fetch, error) {
 	selection := gitstore.Fetch{
 		Wants: fetch.Wants, Haves: fetch.Haves, Shallows: fetch.Shallows,
-		HasDepthOne: fetch.HasDepthOne, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
+		HasDepthOne: fetch.HasDepthOne, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs, KeepsSmallBlobs: fetch.KeepsSmallBlobs,
 	}
 	if fetch.IncludesTags {
 		refs, err := h.config.Objects.Git.ListLocalRefs(call.ctx, call.repository)

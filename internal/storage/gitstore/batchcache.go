@@ -25,6 +25,7 @@ const (
 	// depends on nothing but the commit, so every fetch that sends the commit can copy it.
 	batchOfCommit batchKind = iota
 	batchOfCommitWithoutBlobs
+	batchOfCommitWithSmallBlobs
 	// batchOfWholeObject has one tree or blob that is not a delta.
 	batchOfWholeObject
 )
@@ -67,7 +68,7 @@ func (r *Repository) loadBatch(ctx context.Context, key batchKey) (*sharedBatch,
 		if key.kind == batchOfWholeObject {
 			return r.visitWholeObject(key.id, walk.visit)
 		}
-		walk.omitsBlobs = key.kind == batchOfCommitWithoutBlobs
+		walk.omitsBlobs, walk.keepsSmallBlobs = key.kind != batchOfCommit, key.kind == batchOfCommitWithSmallBlobs
 		if !key.snapshotBase.IsZero() {
 			return walk.walkSnapshot(key.id, key.snapshotBase)
 		}

@@ -30,6 +30,8 @@ type Fetch struct {
 	IsDone bool
 	// OmitsBlobs leaves out the blobs that are not wanted by ID, like the filter "blob:none".
 	OmitsBlobs bool
+	// KeepsSmallBlobs exempts from OmitsBlobs those below gitproto.SmallBlobLimit. PrepareClone does not support it.
+	KeepsSmallBlobs bool
 	// Tags, unless nil, yields annotated tags and the objects that they peel to. A
 	// tag is sent if its object is.
 	Tags iter.Seq2[oid.ID, oid.ID]
@@ -82,7 +84,7 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 	}
 	reply.Pack, err = r.planPack(ctx, packContent{
 		commits: commits, others: wants.others, tags: fetch.Tags,
-		omitsBlobs: fetch.OmitsBlobs, byteLimit: limits.byteCount,
+		omitsBlobs: fetch.OmitsBlobs, keepsSmallBlobs: fetch.KeepsSmallBlobs, byteLimit: limits.byteCount,
 	})
 	return reply, err
 }

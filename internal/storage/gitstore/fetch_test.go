@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -59,6 +61,23 @@ func TestSmallFetchesGiveGitExactlyTheReachableObjects(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFetchOfSmallBlobsNeedsNoEarlierBlob(t *testing.T) {
+	t.Parallel()
+	repository := newTestRepository(t)
+	small, large := strings.Repeat("s", gitproto.SmallBlobLimit-2), strings.Repeat("l", gitproto.SmallBlobLimit)
+	root := commitFiles(repository, oid.Zero, "small", small, "unchanged", "0")
+	tip := commitFiles(repository, root, "small", small+"1", "large", large)
+	clone := newGitDirectory(t)
+	for _, fetch := range []Fetch{
+		{Wants: []oid.ID{root}, IsDone: true, OmitsBlobs: true},
+		{Wants: []oid.ID{tip}, Haves: []oid.ID{root}, OmitsBlobs: true, KeepsSmallBlobs: true},
+	} {
+		clone.run(t, string(readPack(must(repository.AnswerSmallFetch(t.Context(), fetch)).Pack)), "index-pack", "--stdin", "--fix-thin")
+	}
+	listing := clone.run(t, "", "cat-file", "--batch-all-objects", "--batch-check=%(objecttype) %(objectsize)")
+	expectEqual(t, "blobs", regexp.MustCompile(`blob \d+`).FindAllString(listing, -1), []string{"blob 255"})
 }
 
 func TestNegotiationEndsWhenEveryWantReachesACommonCommit(t *testing.T) {

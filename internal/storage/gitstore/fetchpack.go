@@ -47,11 +47,11 @@ type packContent struct {
 	// snapshotBase, unless zero, is a commit that the receiver has instead of those parents.
 	snapshotBase oid.ID
 	// others are the wants that are not commits.
-	others     []oid.ID
-	tags       iter.Seq2[oid.ID, oid.ID] // see Fetch
-	omitsBlobs bool
-	base       *clonePack
-	byteLimit  int
+	others                      []oid.ID
+	tags                        iter.Seq2[oid.ID, oid.ID] // see Fetch
+	omitsBlobs, keepsSmallBlobs bool
+	base                        *clonePack
+	byteLimit                   int
 }
 
 // packPlanner joins batches into a pack. Batches overlap, because each assumes only its commit's parents.
@@ -83,7 +83,9 @@ func (r *Repository) planPack(ctx context.Context, content packContent) (*FetchP
 
 func (p *packPlanner) addContent(ctx context.Context) error {
 	kind := batchOfCommit
-	if p.omitsBlobs {
+	if p.keepsSmallBlobs {
+		kind = batchOfCommitWithSmallBlobs
+	} else if p.omitsBlobs {
 		kind = batchOfCommitWithoutBlobs
 	}
 	for _, commit := range p.commits {
@@ -116,7 +118,7 @@ func (p *packPlanner) addRefTargets(ctx context.Context, ids []oid.ID) error {
 		return nil
 	}
 	batch, err := p.repository.encodeBatch(ctx, func(walk *introductionWalk) error {
-		walk.omitsBlobs = p.omitsBlobs
+		walk.omitsBlobs, walk.keepsSmallBlobs = p.omitsBlobs, p.keepsSmallBlobs
 		if p.base != nil {
 			walk.precedingPack = p.base.index
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/git/delta"
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -42,6 +43,8 @@ type introductionWalk struct {
 	known  ObjectSet
 	// omitsBlobs skips the blobs of trees.
 	omitsBlobs bool
+	// keepsSmallBlobs still visits those below gitproto.SmallBlobLimit, without a previous version, which the receiver may lack.
+	keepsSmallBlobs bool
 	// repeatsBlobs visits a blob at each of its new paths. A tree is still visited once, which bounds the walk.
 	repeatsBlobs bool
 	// precedingPack, if not nil, has objects that the receiver gets anyway, each with all that it reaches.
@@ -227,6 +230,11 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 	case err != nil:
 	case entry.Mode == object.ModeTree:
 		err = w.walkTree(entry.ID, previous, append(path, '/'))
+	case w.keepsSmallBlobs && !slices.Contains(previous, entry.ID):
+		var size int64
+		if size, err = w.reader.GetSize(entry.ID); err == nil && size < gitproto.SmallBlobLimit && w.claimObject(entry.ID, oid.Zero) {
+			err = w.visit(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path})
+		}
 	case !w.omitsBlobs && !slices.Contains(previous, entry.ID):
 		if w.repeatsBlobs || w.claimObject(entry.ID, previous[0]) {
 			err = w.visit(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})

@@ -23,7 +23,7 @@ func (r *Repository) answerSnapshotFetch(
 	}
 	content := packContent{
 		commits: wants.commits, snapshotBase: reply.Common[0], others: wants.others, tags: fetch.Tags,
-		omitsBlobs: fetch.OmitsBlobs, byteLimit: catchUpLimits.byteCount,
+		omitsBlobs: fetch.OmitsBlobs, keepsSmallBlobs: fetch.KeepsSmallBlobs, byteLimit: catchUpLimits.byteCount,
 	}
 	isShallow := newIDSet(fetch.Shallows)
 	for _, commit := range wants.commits {

@@ -192,7 +192,7 @@ func FetchBranch(ctx context.Context, repo *gitrepo.Repository, server *connecti
 
 // FetchTip is FetchBranch without a round trip, for a revision of branch that the replica has just given.
 // FetchBranch also finds the provisional pushes of a cut-off replica.
-func FetchTip(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch, revision string) (trackingTip oid.ID, err error) {
+func FetchTip(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch, revision string, otherCommits ...oid.ID) (trackingTip oid.ID, err error) {
 	server.FollowReplica()
 	if revision == "" {
 		return oid.Zero, nil
@@ -202,7 +202,7 @@ func FetchTip(ctx context.Context, repo *gitrepo.Repository, server *connection.
 		return oid.Zero, err
 	}
 	err = server.RunWithFailover(ctx, func() (err error) {
-		trackingTip, err = gittransfer.FetchTip(ctx, repo, branch, tip)
+		trackingTip, err = gittransfer.FetchTip(ctx, repo, branch, tip, otherCommits...)
 		return err
 	})
 	return trackingTip, err

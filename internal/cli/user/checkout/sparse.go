@@ -32,8 +32,8 @@ func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, write treeW
 		return isOmitted, err
 	}
 	isKept, hasKeptSidecar := map[string]bool{}, map[string]bool{}
-	for _, entry := range write.index.Entries {
-		if _, isUpdated := write.states[entry.Path]; !entry.SkipWorktree && !isUpdated && !cone.HasFile(entry.Path) && repo.IsOnDisk(entry.Path) {
+	for _, entry := range cone.ListEntriesOutside(write.index) {
+		if _, isUpdated := write.states[entry.Path]; !isUpdated && repo.IsOnDisk(entry.Path) {
 			owner := filekey.GetGroupPath(entry.Path)
 			isKept[entry.Path], hasKeptSidecar[owner] = true, hasKeptSidecar[owner] || chain.CanHaveGUID(entry.Path)
 		}

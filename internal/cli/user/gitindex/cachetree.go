@@ -122,14 +122,20 @@ func (x *Index) Collapse(isOutsideCone func(directory string) bool) *Index {
 			delete(result.cacheTree, prefix)
 			continue
 		}
+		if prefix == "" || !isOutsideCone(directory) {
+			continue
+		}
 		entries := x.ListBelow(directory)
-		if prefix == "" || len(entries) == 0 || !isOutsideCone(directory) ||
+		if len(entries) == 0 || entries[0].Path == prefix ||
 			slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.SkipWorktree || entry.Mode == object.ModeGitlink }) {
 			continue
 		}
 		start := search(remaining, prefix)
 		result.Entries = append(append(result.Entries, remaining[:start]...), Entry{Path: prefix, Mode: object.ModeTree, ID: tree.id, SkipWorktree: true})
 		remaining, collapsed = remaining[start+len(entries):], prefix
+	}
+	if result.Entries == nil {
+		return x
 	}
 	result.Entries = append(result.Entries, remaining...)
 	for prefix, tree := range result.cacheTree {

@@ -24,8 +24,12 @@ type File struct {
 	path string
 
 	mutex sync.Mutex
-	// cached is the decoded content of the file while that has identity.
-	cached   *Index
+	// cached has the last two versions that were read or written, the newer one first.
+	cached [2]cachedIndex
+}
+
+type cachedIndex struct {
+	index    *Index
 	identity fileIdentity
 }
 
@@ -35,22 +39,34 @@ type fileIdentity struct {
 	checksum oid.ID
 }
 
+// newIdentity needs the ctime only without a checksum. A new or removed hard link changes it.
+func newIdentity(info fs.FileInfo, checksum oid.ID) fileIdentity {
+	identity := fileIdentity{NewStat(info), checksum}
+	if !checksum.IsZero() {
+		identity.stat.Changed = Time{}
+	}
+	return identity
+}
+
 // NewFile returns the index at path, which need not exist.
 func NewFile(path string) *File { return &File{path: path} }
 
 // Read returns the current index, which is empty if the file is absent. It returns the same pointer while the file is unchanged.
-func (f *File) Read() (*Index, error) {
+func (f *File) Read() (*Index, error) { return f.ReadVersion(f.path) }
+
+// ReadVersion returns the index at path, a hard link to a version of f or a copy of one. It decodes nothing if f has just read that link's version.
+func (f *File) ReadVersion(path string) (*Index, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	index, err := f.readUnlessCached()
+	index, err := f.readUnlessCached(path)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", f.path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return index, nil
 }
 
-func (f *File) readUnlessCached() (*Index, error) {
-	file, err := os.Open(f.path)
+func (f *File) readUnlessCached(path string) (*Index, error) {
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &Index{version: 2}, nil
 	} else if err != nil {
@@ -61,12 +77,15 @@ func (f *File) readUnlessCached() (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := fileIdentity{stat: NewStat(info)}
-	if _, err := file.ReadAt(identity.checksum[:], max(0, info.Size()-oid.Size)); err != nil {
+	var checksum oid.ID
+	if _, err := file.ReadAt(checksum[:], max(0, info.Size()-oid.Size)); err != nil {
 		return nil, errors.Join(errInvalid, err)
 	}
-	if f.cached != nil && identity == f.identity {
-		return f.cached, nil
+	identity := newIdentity(info, checksum)
+	for _, cached := range f.cached {
+		if cached.index != nil && cached.identity == identity {
+			return cached.index, nil
+		}
 	}
 	content := make([]byte, info.Size())
 	if _, err := io.ReadFull(file, content); err != nil {
@@ -80,7 +99,7 @@ func (f *File) readUnlessCached() (*Index, error) {
 		return nil, err
 	}
 	index.modifiedAt = identity.stat.Modified
-	f.cached, f.identity = index, identity
+	f.cached = [2]cachedIndex{{index, identity}, f.cached[0]}
 	return index, nil
 }
 
@@ -187,7 +206,7 @@ func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 	if info, err := os.Stat(l.file.path); err == nil && !checksum.IsZero() && info.ModTime().Equal(l.lockedAt) {
 		l.file.mutex.Lock()
 		defer l.file.mutex.Unlock()
-		l.file.cached, l.file.identity = &written, fileIdentity{NewStat(info), checksum}
+		l.file.cached = [2]cachedIndex{{&written, newIdentity(info, checksum)}, l.file.cached[0]}
 	}
 	return nil
 }

@@ -90,9 +90,10 @@ func findSparseAncestor(entries []Entry, path string) Entry {
 }
 
 // ListBelow returns the entries below directory, which is "" for the root.
-func (x *Index) ListBelow(directory string) []Entry { return selectBelow(x.Entries, directory) }
+func (x *Index) ListBelow(directory string) []Entry { return SelectBelow(x.Entries, directory) }
 
-func selectBelow(entries []Entry, directory string) []Entry {
+// SelectBelow is ListBelow for a part of the entries of an index.
+func SelectBelow(entries []Entry, directory string) []Entry {
 	if directory == "" {
 		return entries
 	}

@@ -48,11 +48,16 @@ func fetchCommitsDirectly(ctx context.Context, repo *gitrepo.Repository, commits
 	return cmp.Or(localError, defaultError, ownError) == nil && len(haves) > 0 && fetchPack(ctx, repo, commits, haves) == nil
 }
 
-// fetchPack stores wants, and what they reach and haves do not, without blobs. If the
+// fetchPack stores wants, and what they reach and haves do not. Of those blobs it gets only the LFS pointers and others as small,
+// which cost less than their trees and save a checkout another round trip. If the
 // server knows none of haves, it returns errNoPack instead of the whole history.
 func fetchPack(ctx context.Context, repo *gitrepo.Repository, wants, haves []oid.ID) error {
 	request := append(gitproto.AppendPacket(nil, "command=fetch\n"), gitproto.DelimiterPacket...)
-	for _, argument := range []string{"thin-pack", "ofs-delta", "no-progress", "filter blob:none"} {
+	filter := gitproto.SmallBlobsFilter
+	if len(haves) == 0 {
+		filter = "filter blob:none"
+	}
+	for _, argument := range []string{"thin-pack", "ofs-delta", "no-progress", filter} {
 		request = gitproto.AppendPacket(request, argument, "\n")
 	}
 	for _, id := range wants {

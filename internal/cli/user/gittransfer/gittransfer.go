@@ -61,14 +61,15 @@ func formatRefspecs(repo *gitrepo.Repository, prefix string, branches []string) 
 }
 
 // FetchTip makes the remote-tracking ref of branch contain tip, which the server has just given as that branch's.
-func FetchTip(ctx context.Context, repo *gitrepo.Repository, branch string, tip oid.ID) (trackingTip oid.ID, err error) {
+// If it needs a request, that may also get otherCommits.
+func FetchTip(ctx context.Context, repo *gitrepo.Repository, branch string, tip oid.ID, otherCommits ...oid.ID) (trackingTip oid.ID, err error) {
 	trackingRef := repo.GetTrackingRef(branch)
 	oldTip, err := repo.ResolveCommit(ctx, trackingRef)
 	if err != nil || oldTip == tip {
 		return oldTip, err
 	}
 	// Only Git's own listing of the branch may move the ref backward: tip may be older than another process's fetch.
-	if fetchCommitsDirectly(ctx, repo, []oid.ID{tip}) {
+	if fetchCommitsDirectly(ctx, repo, append(repo.Objects.ListMissing(otherCommits), tip)) {
 		isFastForward, _ := repo.Ancestry.IsAncestor(oldTip, tip) // After an error Git decides.
 		update := refdb.Update{Name: trackingRef, New: tip, Old: &oldTip}
 		if (isFastForward || oldTip.IsZero()) && refdb.Apply(ctx, repo.Git, "fetch: fast-forward", update) == nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/object"
@@ -129,4 +130,20 @@ func visitChildren(repo *gitrepo.Repository, directory trees.File, visit func(tr
 		err = visit(trees.NewChild(directory, entry))
 	}
 	return err
+}
+
+// ListEntriesOutside returns the files of index that are outside c and do not have the bit skip-worktree.
+func (c Cone) ListEntriesOutside(index *gitindex.Index) (outside []gitindex.Entry) {
+	for position := 0; position < len(index.Entries); position++ {
+		entry := &index.Entries[position]
+		if entry.SkipWorktree {
+			continue
+		}
+		if listed := slices.IndexFunc(c, func(prefix string) bool { return strings.HasPrefix(entry.Path, prefix) }); listed >= 0 {
+			position += len(gitindex.SelectBelow(index.Entries[position:], strings.TrimSuffix(c[listed], "/"))) - 1
+		} else if !c.HasFile(entry.Path) {
+			outside = append(outside, *entry)
+		}
+	}
+	return outside
 }

@@ -250,8 +250,8 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 		return err
 	}
 	var replaced []trees.File
-	for _, entry := range index.Entries {
-		if !IsCheckedOut(&entry) || cone.HasFile(entry.Path) {
+	for _, entry := range cone.ListEntriesOutside(index) {
+		if !IsCheckedOut(&entry) {
 			continue
 		}
 		committed, err := repo.Trees.LookUpFile(repo.Head, entry.Path)

@@ -37,10 +37,7 @@ func (w Worktree) IsSnapshotCurrent() bool {
 
 // ReadIndexSnapshot returns the index of the last SnapshotIndex. current is the worktree's index.
 func (w Worktree) ReadIndexSnapshot(current *gitindex.File) (*gitindex.Index, error) {
-	if w.IsSnapshotCurrent() {
-		return current.Read()
-	}
-	snapshot, err := gitindex.NewFile(w.getStatePath(snapshotName)).Read()
+	snapshot, err := current.ReadVersion(w.getStatePath(snapshotName))
 	if errors.Is(err, fs.ErrNotExist) { // Git has deleted the shared part of a split index.
 		return &gitindex.Index{}, nil
 	}
