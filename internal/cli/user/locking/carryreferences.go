@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localcarry"
+	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -31,7 +32,7 @@ type referenceSearch struct {
 	// isReferred has the files that a search has found.
 	isReferred map[filekey.Key]bool
 	// related has the files that the user may have to choose about.
-	related []relatedFile
+	related []catchup.RelatedFile
 }
 
 type fileVersion struct {
@@ -43,7 +44,7 @@ type fileVersion struct {
 // RelatedUndecided, the plan lists the related files that it lacks.
 func (l *Locker) planCompleteCarry(
 	ctx context.Context, local localcarry.LocalCarries, parent oid.ID, paths []string, choice commandline.RelatedChoice, references ...api.CarryReference,
-) (carryPlan, error) {
+) (catchup.Plan, error) {
 	search := referenceSearch{
 		reader: branchReader{repo: l.repo, parent: parent, commitPaths: history.CommitPathCache{}, movedTo: map[string][]string{}},
 		choice: choice, decided: map[filekey.Key]carry.File{},
@@ -59,7 +60,7 @@ func (l *Locker) planCompleteCarry(
 		if err != nil {
 			return plan, err
 		}
-		plan.revisions, err = branches.FetchRevisions(ctx, l.repo, l.server, sliceutil.MapSlice(plan.Files, getCarriedLink))
+		plan.Revisions, err = branches.FetchRevisions(ctx, l.repo, l.server, sliceutil.MapSlice(plan.Files, getCarriedLink))
 		if err != nil {
 			return plan, err
 		}
@@ -70,12 +71,12 @@ func (l *Locker) planCompleteCarry(
 		if references = append(references, found...); len(found) > 0 {
 			continue
 		}
-		plan.referred = search.referred
+		plan.Referred = search.referred
 		// The others are related files, or kept ones that have become mergeable.
 		plan.MergeableReferences = slices.DeleteFunc(plan.MergeableReferences, func(reference api.CarryReference) bool {
 			return !search.isReferred[filekey.FromPath(reference.Path)]
 		})
-		plan.undecidedFiles, err = search.listUndecidedFiles(plan, func(related []api.CarryReference) (carryPlan, error) {
+		plan.UndecidedFiles, err = search.listUndecidedFiles(plan, func(related []api.CarryReference) (catchup.Plan, error) {
 			return planCarry(ctx, l.server, l.reporter, local.Branch, parent, paths, slices.Concat(references, related)...)
 		})
 		return plan, err
@@ -83,7 +84,7 @@ func (l *Locker) planCompleteCarry(
 }
 
 // searchPlan returns the references of the files that no earlier plan had.
-func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api.CarryReference, error) {
+func (r *referenceSearch) searchPlan(ctx context.Context, plan catchup.Plan) ([]api.CarryReference, error) {
 	filesByRevision := map[string][]api.CarriedFile{}
 	for _, file := range plan.Files {
 		r.reader.movedTo[file.Link.Path] = file.Link.MovedTo
@@ -94,7 +95,7 @@ func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api
 	}
 	var references []api.CarryReference
 	for _, revision := range slices.Sorted(maps.Keys(filesByRevision)) {
-		found, err := r.searchRevision(ctx, plan.revisions[revision], filesByRevision[revision])
+		found, err := r.searchRevision(ctx, plan.Revisions[revision], filesByRevision[revision])
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +105,7 @@ func (r *referenceSearch) searchPlan(ctx context.Context, plan carryPlan) ([]api
 }
 
 // selectNewReferences omits the references that were requested before, or that cannot raise a file of plan.
-func (r *referenceSearch) selectNewReferences(plan carryPlan, references []api.CarryReference) (selected []api.CarryReference) {
+func (r *referenceSearch) selectNewReferences(plan catchup.Plan, references []api.CarryReference) (selected []api.CarryReference) {
 	hasHead := map[filekey.Key]bool{}
 	for _, file := range plan.Files {
 		hasHead[filekey.FromPath(file.Link.Path)] = file.Reason == api.CarryRequested
@@ -147,7 +148,7 @@ func (r *referenceSearch) searchRevision(ctx context.Context, revision oid.ID, f
 	relatedPaths := slices.Sorted(maps.Keys(decision.Related))
 	if r.choice == commandline.RelatedUndecided {
 		for _, path := range relatedPaths {
-			r.related = append(r.related, relatedFile{path, files[decision.Related[path]]})
+			r.related = append(r.related, catchup.RelatedFile{Path: path, Referrer: files[decision.Related[path]]})
 		}
 		return references, nil
 	}

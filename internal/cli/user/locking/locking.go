@@ -30,6 +30,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -89,6 +90,9 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 			return result, err
 		}
 	}
+	if options.Sync {
+		go l.repo.Index.Read() //nolint:errcheck // This overlaps the first request. The next read reports a failure.
+	}
 	request, err := BuildLockRequest(l.repo, options.Paths)
 	if err != nil {
 		return result, err
@@ -104,7 +108,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	}
 	defer l.server.Early.Discard()
 	result.Locks, err = l.lockAndReconcile(ctx, request, ledger)
-	job := &lockJob{options: options, request: request, result: &result, hasOnlyFiles: hasOnlyFiles}
+	job := &lockJob{Request: catchup.Request{Options: options, HasOnlyFiles: hasOnlyFiles}, request: request, result: &result}
 	if options.Sync {
 		err = l.syncAndLock(ctx, job, err)
 	} else if advanceBase(ctx, l.repo, l.server, err) {

@@ -15,9 +15,9 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/linksource"
-	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
+	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -32,33 +32,33 @@ func (l *Locker) finishRefusedLock(ctx context.Context, job *lockJob, err error)
 	}
 	err = l.explainRefusedLock(ctx, job, err)
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal && refusal.Path != "" {
-		advice.ReplaceCommands(refusal, job.options.AddChoices)
+		advice.ReplaceCommands(refusal, job.Options.AddChoices)
 	}
 	return err
 }
 
 // explainRefusedLock replaces a refusal whose command would not cure it.
 func (l *Locker) explainRefusedLock(ctx context.Context, job *lockJob, err error) error {
-	arguments := job.options.Paths
+	arguments := job.Options.Paths
 	if connection.IsOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown && !api.IsDiskFull(err) {
 		return l.refuseOfflineLock(ctx, job, lockledger.RecordOffline(l.store, err))
 	}
 	if refusal.IsRefusedOnlyAs(err, api.CodeBehind) {
-		if job.options.Sync {
+		if job.Options.Sync {
 			return err // The sync has explained it, or has lost every race.
 		}
-		job.behind = refusal.ListRefusedFiles(err)
+		job.Behind = refusal.ListRefusedFiles(err)
 		if refusal := l.explainBehind(ctx, job); refusal != nil {
 			return refusal
 		}
-		return refusal.AddCommonRemedy(err, advice.NewRemedy("Take them all", job.options.BuildCommand()))
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Take them all", job.Options.BuildCommand()))
 	}
 	if lockset.IsRefusedAsHeldElsewhere(l.server, err) {
 		return refusal.AddCommonRemedy(err, lockset.NewMoveRemedy(arguments))
 	}
 	if refusal.IsRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
 		shortenRefusal(err)
-		return refusal.AddCommonRemedy(err, advice.NewRemedy("Wait for them all", job.options.BuildWaitCommand()))
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Wait for them all", job.Options.BuildWaitCommand()))
 	}
 	return err
 }
@@ -82,18 +82,18 @@ func shortenRefusal(err error) {
 	advice.SetMessage(refusal, lines)
 }
 
-// explainBehind says what a sync of job.behind would run into or take. It returns
+// explainBehind says what a sync of job.Behind would run into or take. It returns
 // nil if it cannot find that out, which leaves the server's refusal.
 func (l *Locker) explainBehind(ctx context.Context, job *lockJob) error {
 	branch, _, err := branches.FindBranch(ctx, l.repo, l.server)
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	local, err := localcarry.ReadLocalCarries(ctx, l.repo, l.server, l.store, branch)
+	local, err := l.readLocalWork(ctx, branch, job.Behind)
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	if conflict := l.RefuseStrandedEdits(ctx, local, job.behind); api.GetCode(conflict) == refusal.CodeLocalEdits {
+	if conflict := l.RefuseStrandedEdits(ctx, local, job.Behind); api.GetCode(conflict) == refusal.CodeLocalEdits {
 		return conflict
 	}
 	// The server plans for its own tip, which an unpushed branch lacks.
@@ -101,19 +101,19 @@ func (l *Locker) explainBehind(ctx context.Context, job *lockJob) error {
 	if branch.Tip == "" {
 		parent = l.repo.SharedBase
 	}
-	plan, err := planCarry(ctx, l.server, l.reporter, branch, parent, listRetakenPaths(local, job), listKeptVersions(local)...)
+	plan, err := planCarry(ctx, l.server, l.reporter, branch, parent, catchup.ListRetakenPaths(local, job.Behind, job.request.Paths), catchup.ListKeptVersions(local)...)
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	if refusal := requireConfirmation(ctx, l.repo, job, plan, local.Files); api.GetCode(refusal) == api.CodeBehind {
+	if refusal := plan.Confirm(job.Request, local.Files, readFacts(l.repo, plan, job.Request)); refusal != nil {
 		return refusal
 	}
-	first := job.behind[0]
+	first := job.Behind[0]
 	firstLine, _, _ := strings.Cut(first.Message, "\n")
-	if len(job.behind) > 1 {
-		firstLine = fmt.Sprintf("%d files have newer edits. Nothing was locked. %s", len(job.behind), firstLine)
+	if len(job.Behind) > 1 {
+		firstLine = fmt.Sprintf("%d files have newer edits. Nothing was locked. %s", len(job.Behind), firstLine)
 	}
-	return refuseBehind(job.behind, plan.listNewFiles(local.Files), firstLine, first.MissingLink, job.options)
+	return catchup.RefuseBehind(job.Behind, plan.ListNewFiles(local.Files), firstLine, first.MissingLink, job.Options)
 }
 
 func (l *Locker) refuseOfflineLock(ctx context.Context, job *lockJob, cause error) error {
@@ -129,7 +129,7 @@ func (l *Locker) refuseOfflineLock(ctx context.Context, job *lockJob, cause erro
 	}
 	lines = append(lines, "Run the command again once you are connected.")
 	if slices.ContainsFunc(job.request.Paths, func(path string) bool { return snapshot.IsReadOnly(l.repo, path) }) {
-		lines = append(lines, advice.NewRemedy("Or edit without a lock, and risk a conflict", advice.Run("git causal edit", job.options.Paths...)))
+		lines = append(lines, advice.NewRemedy("Or edit without a lock, and risk a conflict", advice.Run("git causal edit", job.Options.Paths...)))
 	}
 	return advice.Refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines)
 }

@@ -24,6 +24,7 @@ import (
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -37,13 +38,9 @@ import (
 
 // lockJob is the state of one lock command.
 type lockJob struct {
-	options commandline.LockOptions
+	catchup.Request
 	request api.LockRequest
 	result  *LockResult
-	// hasOnlyFiles reports that options names no directory or glob.
-	hasOnlyFiles bool
-	// behind are the files that the latest attempt was refused, because their heads are missing.
-	behind []*api.Refusal
 	// carriedScope is set once the command may have made a carry.
 	carriedScope string
 	// previousTip is HEAD before the first sync. It is zero until one succeeds.
@@ -53,17 +50,13 @@ type lockJob struct {
 // syncAndLock continues after a lock request that returned err.
 func (l *Locker) syncAndLock(ctx context.Context, job *lockJob, err error) error {
 	for attempt := 0; attempt < connection.MaxAttempts && refusal.IsRefusedOnlyAs(err, api.CodeBehind); attempt++ {
-		job.behind = refusal.ListRefusedFiles(err)
+		job.Behind = refusal.ListRefusedFiles(err)
 		if err := l.syncFiles(ctx, job); err != nil {
 			return err
 		}
 		synced := slices.Concat(job.result.Synced, refusal.ListRefusedPaths(err))
 		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
-		job.addDestinations()
-		if err := addPulledFiles(l.repo, job); err != nil {
-			return err
-		}
-		if err := removeVanishedPaths(l.repo, job); err != nil || len(job.request.Paths) == 0 {
+		if err := updateRequestedPaths(l.repo, job); err != nil || len(job.request.Paths) == 0 {
 			return err
 		}
 		if len(job.result.Synced) == 1 { // reportNewPaths may need its chain.
@@ -74,45 +67,70 @@ func (l *Locker) syncAndLock(ctx context.Context, job *lockJob, err error) error
 	return err
 }
 
-// addPulledFiles extends the request to the files that a sync has added to the selected paths.
-func addPulledFiles(repo *gitrepo.Repository, job *lockJob) error {
-	expanded, err := expandLockRequest(repo, job.options.Paths, job.request)
-	if err != nil {
-		return err
-	}
-	job.request.Paths = expanded.Paths
-	return nil
-}
-
-// addDestinations extends the request to the new paths of the files that were moved.
-func (j *lockJob) addDestinations() {
-	isRequested := pathspec.MatchFiles(j.request.Paths)
-	for _, file := range j.behind {
-		if head := file.MissingLink; head != nil && head.MovedToCount == 1 && !isRequested(head.MovedTo[0]) {
-			j.request.Paths = append(j.request.Paths, head.MovedTo[0])
-		}
-	}
-}
-
-// removeVanishedPaths drops from the request the files that the sync has removed, that have no edit in a chain, and that
-// the user did not name. They may be mergeable, and a lock on an absent path would make them unmergeable.
-func removeVanishedPaths(repo *gitrepo.Repository, job *lockJob) error {
-	selectors, err := selection.ParseLockSelectors(repo, job.options.Paths)
-	if err != nil {
-		return err
-	}
+// updateRequestedPaths makes the request follow a sync, which may have added, moved or removed selected files.
+func updateRequestedPaths(repo *gitrepo.Repository, job *lockJob) error {
+	selectors, parseError := selection.ParseLockSelectors(repo, job.Options.Paths)
+	expanded, err := expandLockRequest(repo, job.Options.Paths, job.request)
 	isNamed := pathspec.MatchFiles(sliceutil.MapSlice(selectors, func(selector pathspec.Selector) string { return selector.Path }))
-	var vanished []string
-	for _, file := range job.behind {
-		if head := file.MissingLink; head != nil && head.Index == 0 && head.Content == "" && !isNamed(file.Path) {
-			vanished = append(vanished, file.Path)
-		}
-	}
-	job.request.Paths = slices.DeleteFunc(job.request.Paths, pathspec.MatchFiles(vanished))
-	return nil
+	job.request.Paths = catchup.FollowHeads(expanded.Paths, job.Behind, isNamed)
+	return cmp.Or(parseError, err)
 }
 
-// syncFiles gives the working copy the heads of job.behind. It changes no shared branch.
+// readLocalWork returns the carries of the current branch, with the local changes that a sync of behind depends on. It examines
+// only the carried files and the groups of behind, unless one of those is edited: the advice for that needs the whole tree.
+func (l *Locker) readLocalWork(ctx context.Context, branch api.Branch, behind []*api.Refusal) (localcarry.LocalCarries, error) {
+	local, err := localcarry.ReadCarries(ctx, l.repo, l.server, l.store, branch, l.repo.Head)
+	if err != nil {
+		return local, err
+	}
+	paths := sliceutil.MapSlice(local.ListFiles(func(filekey.Key) bool { return true }), privatebranch.GetCarriedPath)
+	for _, file := range behind {
+		for _, key := range filekey.ListGroupKeys(filekey.FromPath(file.Path)) {
+			paths = append(paths, string(key))
+		}
+	}
+	// A deleted file is found only by the spelling that HEAD has.
+	committed, err := l.repo.Trees.LookUpFiles(l.repo.Head, paths)
+	if err != nil {
+		return local, err
+	}
+	changes, err := snapshot.ListChangesAt(ctx, l.repo, snapshot.ListFilePaths(committed))
+	if err != nil {
+		return local, err
+	}
+	if local.Changes, err = changeset.ListUnpushedFiles(ctx, l.repo); err != nil {
+		return local, err
+	}
+	if local.Changes.AddChanges(changes); len(catchup.ListEditedPaths(local, behind)) > 0 {
+		err = local.Changes.AddUncommitted(ctx, l.repo)
+	}
+	return local, err
+}
+
+// readFacts returns what plan.Confirm depends on. A revision that the clone lacks, or cannot read, is in no commit.
+func readFacts(repo *gitrepo.Repository, plan catchup.Plan, request catchup.Request) catchup.Facts {
+	facts := catchup.Facts{Parent: cmp.Or(plan.Parent, repo.SharedBase), Links: map[catchup.Version]catchup.LinkFacts{}}
+	isAncestor := map[[2]oid.ID]bool{}
+	contains := func(commit, ancestor oid.ID) bool {
+		pair := [2]oid.ID{commit, ancestor}
+		if _, isKnown := isAncestor[pair]; !isKnown && !commit.IsZero() && !ancestor.IsZero() {
+			isAncestor[pair], _ = repo.Ancestry.IsAncestor(ancestor, commit)
+		}
+		return isAncestor[pair]
+	}
+	for _, version := range plan.ListQuestionedVersions(request) {
+		revision, _ := oid.Parse(version.Revision)
+		known := catchup.LinkFacts{IsInParent: contains(facts.Parent, revision), IsInHead: contains(repo.Head, revision)}
+		if known.IsInHead {
+			files, err := repo.Trees.LookUpVersions(version.Path, repo.Head, revision, facts.Parent)
+			known.HeadHasLinkContent, known.HeadHasParentContent = err == nil && files[0].ID == files[1].ID, err != nil || positions.HasSameContent(files[2], files[0])
+		}
+		facts.Links[version], facts.IsParentInHead = known, contains(repo.Head, facts.Parent)
+	}
+	return facts
+}
+
+// syncFiles gives the working copy the heads of job.Behind. It changes no shared branch.
 //
 // The server grants a lock on a pushed base revision that contains the head. If the branch
 // has the heads, that is its tip. Otherwise it is a carry on that tip, pushed to the private
@@ -123,31 +141,34 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	if err := guard.RefuseSyncOfRewrittenBranch(ctx, l.repo, l.server, branch, job.options); err != nil {
+	if err := guard.RefuseSyncOfRewrittenBranch(ctx, l.repo, l.server, branch, job.Options); err != nil {
 		return err
 	}
-	local, err := localcarry.ReadLocalCarries(ctx, l.repo, l.server, l.store, branch)
+	local, err := l.readLocalWork(ctx, branch, job.Behind)
 	if err != nil {
 		return err
 	}
-	if err := l.RefuseStrandedEdits(ctx, local, job.behind); err != nil {
-		return explainBlockedSync(ctx, l.repo, err, job.options)
+	if err := l.RefuseStrandedEdits(ctx, local, job.Behind); err != nil {
+		return explainBlockedSync(ctx, l.repo, err, job.Options)
 	}
-	tip, err := branches.FetchTip(ctx, l.repo, l.server, branch.Name, branch.Tip)
+	var headRevisions []oid.ID
+	for _, file := range job.Behind[:min(len(job.Behind), connection.MaxListedLocks)] {
+		if revision, err := oid.Parse(file.MissingRevision); err == nil && file.MissingRevision != branch.Tip {
+			headRevisions = append(headRevisions, revision)
+		}
+	}
+	tip, err := branches.FetchTip(ctx, l.repo, l.server, branch.Name, branch.Tip, headRevisions...)
 	if err != nil {
 		return err
 	}
 	tip = cmp.Or(tip, l.repo.SharedBase)
-	paths := listRetakenPaths(local, job)
-	choice := getRelatedChoice(l.repo, job.options)
+	paths := catchup.ListRetakenPaths(local, job.Behind, job.request.Paths)
+	choice := getRelatedChoice(l.repo, job.Options)
 	plan, err := l.PlanReplacingCarry(ctx, local, tip, paths, choice)
 	if err != nil {
 		return err
 	}
-	if err := requireConfirmation(ctx, l.repo, job, plan, local.Files); err != nil {
-		return err
-	}
-	if refusal := plan.refuseUndecidedFiles(job); refusal != nil {
+	if refusal := plan.Confirm(job.Request, local.Files, readFacts(l.repo, plan, job.Request)); refusal != nil {
 		return refusal
 	}
 	if err := refuseDiscardingMerges(ctx, l.repo, l.server, job, branch.Scope); err != nil {
@@ -169,21 +190,19 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 		if planError != nil {
 			return planError
 		}
-		needsPull, lookupError := hasUnplannedChange(l.repo, partial, tip, job.behind)
-		if lookupError != nil {
-			return lookupError
+		changedPaths, diffError := l.repo.Trees.ListDifferentPaths(partial.Parent, tip)
+		if diffError != nil {
+			return diffError
 		}
-		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then too.
-		if !needsPull && (len(partial.Files) > 0 || len(plan.Files) == 0) {
-			partial.tipPlan = &plan
+		if partial.TipPlan = &plan; partial.CanReplacePull(job.Behind, pathspec.MatchFiles(changedPaths)) {
 			err = l.applyCarry(ctx, local, partial, ownCommits)
 		}
 	}
 	if err != nil {
-		return explainBlockedSync(ctx, l.repo, plan.explainConflict(err), job.options)
+		return explainBlockedSync(ctx, l.repo, plan.ExplainConflict(err), job.Options)
 	}
-	notice.NotifyInfo(l.reporter, plan.describeTaken(local.Files, !job.options.IsForRestore))
-	notice.NotifyInfo(l.reporter, plan.describeMergeableReferences())
+	notice.NotifyInfo(l.reporter, plan.DescribeTaken(local.Files, !job.Options.IsForRestore))
+	notice.NotifyInfo(l.reporter, plan.DescribeMergeableReferences())
 	if !isFirstSync {
 		return nil // The user has not seen the carry that this sync replaced.
 	}
@@ -191,26 +210,11 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	return reportDroppedCarries(l.repo, l.reporter, local, plan)
 }
 
-// hasUnplannedChange reports whether tip changes a file in behind that plan omits, as it does a mergeable one.
-func hasUnplannedChange(repo *gitrepo.Repository, plan carryPlan, tip oid.ID, behind []*api.Refusal) (bool, error) {
-	isPlanned := plan.findKeys()
-	for _, file := range behind {
-		if isPlanned[filekey.FromPath(file.Path)] {
-			continue
-		}
-		versions, err := repo.Trees.LookUpVersions(file.Path, plan.parent, tip)
-		if err != nil || versions[0].ID != versions[1].ID {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // PlanReplacingCarry is planCompleteCarry for a carry that replaces those of local.
 func (l *Locker) PlanReplacingCarry(
 	ctx context.Context, local localcarry.LocalCarries, parent oid.ID, paths []string, choice commandline.RelatedChoice,
-) (carryPlan, error) {
-	kept := listKeptVersions(local)
+) (catchup.Plan, error) {
+	kept := catchup.ListKeptVersions(local)
 	plan, err := l.planCompleteCarry(ctx, local, parent, paths, choice, kept...)
 	// A restore from a backup can drop a carried revision.
 	if len(kept) > 0 && api.GetCode(err) == api.CodeInvalid {
@@ -219,44 +223,9 @@ func (l *Locker) PlanReplacingCarry(
 	return plan, err
 }
 
-// listKeptVersions returns the carried versions that held files need. A plan for the held files alone takes the lowest
-// link that each move requires, which would undo a later move of the same asset.
-func listKeptVersions(l localcarry.LocalCarries) []api.CarryReference {
-	isNeeded := l.FindNeeded(func(key filekey.Key) bool { return l.IsHeld[key] })
-	var versions []api.CarryReference
-	for _, file := range l.ListFiles(func(key filekey.Key) bool { return isNeeded[key] && !l.IsHeld[key] }) {
-		if !file.IsMergeable {
-			versions = append(versions, api.CarryReference{Path: file.Path, Revision: file.Revision})
-		}
-	}
-	return versions
-}
-
-// listRetakenPaths returns the files that are behind, and the carried ones that the user holds or requests.
-func listRetakenPaths(l localcarry.LocalCarries, job *lockJob) []string {
-	var paths []string
-	for _, file := range job.behind {
-		paths = append(paths, file.Path)
-	}
-	isRequested := pathspec.MatchFiles(job.request.Paths)
-	for _, file := range l.ListFiles(func(filekey.Key) bool { return true }) {
-		if l.IsHeld[file.GetKey()] || isRequested(file.Path) {
-			paths = append(paths, file.Path)
-		}
-	}
-	return paths
-}
-
 // RefuseStrandedEdits refuses if a sync would replace a local edit in the group of a file in behind.
 func (l *Locker) RefuseStrandedEdits(ctx context.Context, local localcarry.LocalCarries, behind []*api.Refusal) error {
-	var changedPaths []string
-	for _, file := range behind {
-		for _, key := range filekey.ListGroupKeys(filekey.FromPath(file.Path)) {
-			if changed := local.Changes[key]; local.Changes.GetChange(changed.Path) != changeset.ChangeNone && !local.IsOnlyCarried(key) {
-				changedPaths = append(changedPaths, changed.Path)
-			}
-		}
-	}
+	changedPaths := catchup.ListEditedPaths(local, behind)
 	if len(changedPaths) == 0 {
 		return nil
 	}
@@ -275,10 +244,10 @@ func (l *Locker) RefuseStrandedEdits(ctx context.Context, local localcarry.Local
 	return refuseSupersededVersions(l.repo, local.Changes, reports)
 }
 
-// refuseDiscardingMerges refuses if an unpushed merge has a wrong version of a file in job.behind. The sync would
+// refuseDiscardingMerges refuses if an unpushed merge has a wrong version of a file in job.Behind. The sync would
 // keep that version as the user's edit, and report that it took the head.
 func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, job *lockJob, scope string) error {
-	if repo.Head == repo.BaseRevision || job.options.IsForRestore {
+	if repo.Head == repo.BaseRevision || job.Options.IsForRestore {
 		return nil
 	}
 	repaired, err := mergeplan.RepairBranch(ctx, repo, server, mergeplan.MergeContext{Scope: scope}, nil)
@@ -289,7 +258,7 @@ func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, serve
 		return err
 	}
 	var paths []string
-	for _, file := range job.behind {
+	for _, file := range job.Behind {
 		versions, err := repo.Trees.LookUpVersions(file.Path, repo.Head, repaired.Tip)
 		if err != nil {
 			return err
@@ -303,7 +272,7 @@ func refuseDiscardingMerges(ctx context.Context, repo *gitrepo.Repository, serve
 	}
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"Your unpushed merge discards a newer edit of "+refusal.DescribePaths(paths)+". Nothing was changed.",
-		advice.NewRemedy("Correct the merge, and lock again", advice.Run("git causal merge"), job.options.BuildCommand()))
+		advice.NewRemedy("Correct the merge, and lock again", advice.Run("git causal merge"), job.Options.BuildCommand()))
 }
 
 // refuseSupersededVersions returns a *checkout.BlockedError for each uncommitted version of an older link, if the
@@ -348,10 +317,10 @@ func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) e
 }
 
 // applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
-func (l *Locker) applyCarry(ctx context.Context, local localcarry.LocalCarries, plan carryPlan, ownCommits oid.ID) error {
+func (l *Locker) applyCarry(ctx context.Context, local localcarry.LocalCarries, plan catchup.Plan, ownCommits oid.ID) error {
 	branch := local.Branch
 	if ownCommits != l.repo.BaseRevision {
-		if err := mergeplan.CheckRelocations(ctx, l.repo, ownCommits, plan.parent); err != nil {
+		if err := mergeplan.CheckRelocations(ctx, l.repo, ownCommits, plan.Parent); err != nil {
 			return err
 		}
 	}
@@ -359,11 +328,11 @@ func (l *Locker) applyCarry(ctx context.Context, local localcarry.LocalCarries, 
 	if err != nil {
 		return err
 	}
-	target, integrated, err := integrateCarry(ctx, l.repo, l.server, local, plan.parent, files, ownCommits)
+	target, integrated, err := integrateCarry(ctx, l.repo, l.server, local, plan.Parent, files, ownCommits)
 	if err != nil {
 		return err
 	}
-	if err := l.tracker.MoveBranchOnto(ctx, integrated, plan.parent); err != nil {
+	if err := l.tracker.MoveBranchOnto(ctx, integrated, plan.Parent); err != nil {
 		return err
 	}
 	if len(files) == 0 {
@@ -372,7 +341,7 @@ func (l *Locker) applyCarry(ctx context.Context, local localcarry.LocalCarries, 
 		}
 		return privatebranch.DropPrivateBranch(ctx, l.repo, l.server)
 	}
-	err = l.manager.PushPrivateBranch(ctx, branch.Scope, target, plan.parent)
+	err = l.manager.PushPrivateBranch(ctx, branch.Scope, target, plan.Parent)
 	// A retract has voided a link since the plan. The next lock request finds the new head.
 	if code := api.GetCode(err); code == api.CodeBehind || code == api.CodeNoLock || code == api.CodeHeld {
 		return nil

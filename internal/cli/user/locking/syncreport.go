@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/restoreplan"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -26,9 +27,9 @@ import (
 )
 
 // reportDroppedCarries names the carried versions of local that a sync has removed, unless plan has taken newer ones.
-func reportDroppedCarries(repo *gitrepo.Repository, reporter notice.Reporter, local localcarry.LocalCarries, plan carryPlan) error {
+func reportDroppedCarries(repo *gitrepo.Repository, reporter notice.Reporter, local localcarry.LocalCarries, plan catchup.Plan) error {
 	isTaken := map[filekey.Key]bool{}
-	for _, file := range plan.listNewFiles(local.Files) {
+	for _, file := range plan.ListNewFiles(local.Files) {
 		isTaken[filekey.FromPath(file.Link.Path)] = true
 	}
 	var dropped []carry.File
@@ -77,7 +78,7 @@ func (l *Locker) reportKeptVersions(ctx context.Context, job *lockJob) error {
 	}
 	paths := sliceutil.MapSlice(republished, func(file filestate.TakenFile) string { return file.Path })
 	notice.NotifyInfo(l.reporter, append(advice.Message{filestate.DescribeTaken(republished)},
-		advice.NewRemedy("Save your version and take the latest edit", advice.Run("git causal rescue", paths...), job.options.BuildCommand())))
+		advice.NewRemedy("Save your version and take the latest edit", advice.Run("git causal rescue", paths...), job.Options.BuildCommand())))
 	return nil
 }
 

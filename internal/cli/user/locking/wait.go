@@ -46,9 +46,9 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 	notice.NotifyInfo(l.reporter, "Joining the queue.")
 	queue := api.QueueRequest{Branch: job.request.Branch, Paths: job.request.Paths}
 	waitContext := ctx
-	if job.options.Timeout > 0 {
+	if job.Options.Timeout > 0 {
 		var cancel context.CancelFunc
-		waitContext, cancel = context.WithTimeout(ctx, job.options.Timeout)
+		waitContext, cancel = context.WithTimeout(ctx, job.Options.Timeout)
 		defer cancel()
 	}
 	for isWaitable() {
@@ -57,13 +57,14 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 			if ctx.Err() != nil || waitContext.Err() == nil {
 				err = waitError
 			} else {
-				notice.NotifyInfo(l.reporter, fmt.Sprintf("Leaving the queue, because --timeout %s has expired.", job.options.Timeout))
+				notice.NotifyInfo(l.reporter, fmt.Sprintf("Leaving the queue, because --timeout %s has expired.", job.Options.Timeout))
 				err = updateHeldRefusal(err, blockingLock, queue.Branch)
 			}
 			break
 		}
 		stopRenewal := startTurnRenewal(ctx, l.server, queue)
-		if err = followHead(ctx, l.repo, job.options); err == nil {
+		if err = followHead(ctx, l.repo, job.Options); err == nil {
+			go l.repo.Index.Read() //nolint:errcheck // As in Lock.
 			l.server.Early.StartCatchUp(ctx, job.request)
 			job.result.Locks, err = l.RequestLocks(ctx, job.request)
 			err = l.syncAndLock(ctx, job, err)
@@ -82,7 +83,7 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 
 // followHead reads HEAD and the base revision again, because the user keeps working during a wait.
 func followHead(ctx context.Context, repo *gitrepo.Repository, options commandline.LockOptions) error {
-	current, err := gitrepo.Open(ctx, repo.Root)
+	current, err := repo.Refs.ReadHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -90,10 +91,10 @@ func followHead(ctx context.Context, repo *gitrepo.Repository, options commandli
 		return advice.Refuse(refusal.CodeUsage, "The working copy left branch "+explain.FormatName(repo.Branch)+" during the wait. Nothing was locked.",
 			advice.NewRemedy("Lock the files on the current branch", options.BuildCommand()))
 	}
-	if err := branches.RequireBranch(ctx, repo, options.BuildCommand()); err != nil || current.Head == repo.Head {
+	if err := branches.RequireBranch(ctx, repo, options.BuildCommand()); err != nil || current.Commit == repo.Head {
 		return err
 	}
-	repo.Head = current.Head
+	repo.Head = current.Commit
 	repo.BaseRevision, err = history.FindBaseRevision(ctx, repo)
 	return err
 }

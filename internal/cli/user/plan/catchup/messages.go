@@ -1,4 +1,4 @@
-package locking
+package catchup
 
 import (
 	"errors"
@@ -18,13 +18,6 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// ListNewFiles returns the files of the plan that the working copy has not carried yet.
-func (p carryPlan) listNewFiles(carried map[filekey.Key]carry.File) []api.CarriedFile {
-	return slices.DeleteFunc(slices.Clone(p.Files), func(file api.CarriedFile) bool {
-		return carried[filekey.FromPath(file.Link.Path)].Revision == file.Link.Revision
-	})
-}
-
 // groupPlannedFiles returns all of files, and the requested ones that a retract can void.
 func groupPlannedFiles(files []api.CarriedFile) (all, retractable linksource.SourcePaths) {
 	all, retractable = linksource.SourcePaths{}, linksource.SourcePaths{}
@@ -37,12 +30,12 @@ func groupPlannedFiles(files []api.CarriedFile) (all, retractable linksource.Sou
 	return all, retractable
 }
 
-// describeTaken says whose work a sync has brought and, with offersRetract, how to do without it.
-func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetract bool) advice.Message {
+// DescribeTaken says whose work a sync has brought and, with offersRetract, how to do without it.
+func (p Plan) DescribeTaken(carried map[filekey.Key]carry.File, offersRetract bool) advice.Message {
 	if len(p.Files) == 0 {
 		return nil
 	}
-	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
+	all, retractable := groupPlannedFiles(p.ListNewFiles(carried))
 	lines := advice.Message{all.Describe("Taken from other branches. It is published only when you submit your edit of it:")}
 	if len(retractable) == 0 || !offersRetract {
 		return lines
@@ -52,8 +45,8 @@ func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetra
 	return append(lines, retractable.ListRetractCommands()...)
 }
 
-// describeMergeableReferences names the scripts and other text that the carried files refer to and the branch lacks.
-func (p carryPlan) describeMergeableReferences() advice.Message {
+// DescribeMergeableReferences names the scripts and other text that the carried files refer to and the branch lacks.
+func (p Plan) DescribeMergeableReferences() advice.Message {
 	if len(p.MergeableReferences) == 0 {
 		return nil
 	}
@@ -71,35 +64,6 @@ func (p carryPlan) describeMergeableReferences() advice.Message {
 			", which your branch lacks or has in another version. Mergeable files are not taken.",
 		advice.NewRemedy("If you need them, merge all of that work into your branch", advice.Run("git causal merge", source)),
 	}
-}
-
-// refuseUnconfirmed returns nil unless the sync needs the user's choice: it takes a delete
-// or a move, work whose branch is gone, or many files. isInHead selects the links that HEAD contains already.
-func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File, isInHead func(*api.Link) bool) *api.Refusal {
-	files := p.listNewFiles(carried)
-	asked := files
-	if job.options.IsForRestore {
-		asked = slices.DeleteFunc(slices.Clone(files), func(file api.CarriedFile) bool {
-			return file.Reason == api.CarryRequested || file.Reason == api.CarryRetracted
-		})
-	}
-	cause, link := findConfirmationCause(asked)
-	// A pull that removes a file which the user has named would leave a lock on nothing.
-	for _, file := range job.behind {
-		_, isCarried := carried[filekey.FromPath(file.Path)]
-		head := file.MissingLink
-		isGone := head != nil && (head.Content == "" || head.MovedToCount > 0)
-		if link == nil && isGone && !isCarried && job.hasOnlyFiles && !job.options.IsForRestore && !isInHead(head) {
-			cause, link = describeDelete(file.Path, head), head
-		}
-	}
-	if link == nil {
-		return nil
-	}
-	confirmed := job.options
-	confirmed.Take = true
-	cause = describeReference(files, link) + cause
-	return refuseBehind(job.behind, files, cause+" Nothing was taken or locked.", link, confirmed)
 }
 
 // describeReference returns a sentence that names the reference for which files has link, or "" if there is none.
@@ -123,39 +87,18 @@ func describeReference(files []api.CarriedFile, link *api.Link) string {
 	return sentence
 }
 
-// findConfirmationCause returns a nil link if files can be taken without asking.
-func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Link) {
-	for _, file := range files {
-		if file.IsBranchDeleted {
-			return fmt.Sprintf("%s has an edit that never landed, and its branch %s is gone.",
-				explain.FormatName(file.Link.Path), file.Link.Branch), &file.Link
-		}
-	}
-	for _, file := range files {
-		// The base link of a file that the trunk lacks is no delete. A sidecar goes with its asset, which is asked about.
-		_, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(file.Link.Path))
-		if file.Link.Index > 0 && !isSidecar && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
-			return describeDelete(file.Link.Path, &file.Link), &file.Link
-		}
-	}
-	if len(files)-1 > linksource.MaxUnconfirmedFiles {
-		return fmt.Sprintf("Taking the latest edits would change %d files.", len(files)), &files[0].Link
-	}
-	return "", nil
-}
-
 // refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and links, which lack them.
 // isMerged reports that parent or HEAD descends from the first of links, so that a merge would change nothing.
-func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
-	confirmed := job.options
+func refuseReplacedEdits(request Request, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
+	confirmed := request.Options
 	confirmed.Take = true
 	paths := sliceutil.MapSlice(links, func(link api.Link) string { return link.Path })
 	keepAdvice := advice.NewRemedy("Merge that branch, and choose the version", advice.Run("git causal merge", links[0].Branch))
 	if isMerged {
 		keepAdvice = advice.NewRemedy("Lock it, and keep your branch's version as a new edit", confirmed.BuildCommand(), explain.BuildRestoreCommand(parent.String(), paths...))
 	}
-	result := *job.behind[0]
-	result.Files = job.behind
+	result := *request.Behind[0]
+	result.Files = request.Behind
 	advice.SetMessage(&result,
 		"Your branch edited "+refusal.DescribePaths(paths)+
 			" while it needed no lock, and the latest version lacks that edit.",
@@ -170,8 +113,8 @@ func describeDelete(filePath string, link *api.Link) string {
 	return fmt.Sprintf("%s %s on branch %s.", explain.FormatName(filePath), explain.DescribeDelete(link), link.Branch)
 }
 
-// refuseBehind returns one short refusal for any number of files. files are those that command would take.
-func refuseBehind(
+// RefuseBehind returns one short refusal for any number of files. files are those that command would take.
+func RefuseBehind(
 	behind []*api.Refusal, files []api.CarriedFile, firstLine string, link *api.Link, command commandline.LockOptions,
 ) *api.Refusal {
 	lines := append(advice.Message{firstLine, explain.DescribeLink(link)}, explain.DescribeAddedFiles(link))
@@ -193,14 +136,14 @@ func refuseBehind(
 	return &refusal
 }
 
-// explainConflict returns any error unchanged, except a conflict with files of the plan. Those are
+// ExplainConflict returns any error unchanged, except a conflict with files of the plan. Those are
 // on other branches, so merging the user's own branch would not resolve it.
-func (p carryPlan) explainConflict(err error) error {
+func (p Plan) ExplainConflict(err error) error {
 	conflict, isConflict := errors.AsType[*rewrite.ConflictError](err)
 	if !isConflict {
 		return err
 	}
-	isCarried := p.findKeys()
+	isCarried := p.FindKeys()
 	paths := slices.DeleteFunc(slices.Clone(conflict.Paths), func(path string) bool {
 		return !isCarried[filekey.FromPath(path)]
 	})
