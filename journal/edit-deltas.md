@@ -30,3 +30,5 @@ of the result, and a collision only costs a second transfer.
 
 Uploads of new content pay for the index if the uploader holds a file of similar size: a millisecond per MB before the first byte leaves.
 Assets that are compressed as a whole change in every byte, and gain nothing. No real studio's assets were measured.
+
+The chunks have since been replaced by a comparison with the base, and `git causal` names the base: see `client-transfers.md`.
