@@ -28,10 +28,10 @@ func TestMainCommandsStartFewProcesses(t *testing.T) {
 	}
 	bob.edit(harbor, "harbor v1")
 
-	expectAtMost(70, "lock", "--sync", harbor)
+	expectAtMost(15, "lock", "--sync", harbor)
 	alice.WriteFile(harbor, "harbor v2")
-	expectAtMost(40, "status")
-	expectAtMost(60, "submit", "-m", "Edit", harbor)
+	expectAtMost(8, "status")
+	expectAtMost(15, "submit", "-m", "Edit", harbor)
 	expectAtMost(5, "lock", harbor)
-	expectAtMost(25, "unlock", harbor)
+	expectAtMost(5, "unlock", harbor)
 }

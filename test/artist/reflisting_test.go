@@ -2,25 +2,19 @@ package artist_test
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// readGitTrace runs script, and returns the trace of all its Git processes.
-func (a artist) readGitTrace(script string) string {
-	tracePath := filepath.Join(a.t.TempDir(), "trace")
-	a.Run("env", "GIT_TRACE="+tracePath, "sh", "-c", script)
-	trace, err := os.ReadFile(tracePath)
-	require.NoError(a.t, err)
-	return string(trace)
-}
-
 // The pre-push hook of git-lfs runs "git ls-remote", which lists every branch.
 func TestListingRefsStartsNoPrefetch(t *testing.T) {
 	alice := newStudio(t).joinWithClone("alice", "a")
-	const prefetchCommand = "git for-each-ref '--format=%(objectname)' refs/heads/"
-	require.Contains(t, alice.readGitTrace("git fetch"), prefetchCommand)
-	require.NotContains(t, alice.readGitTrace("git ls-remote --heads"), prefetchCommand)
+	// Without this record, a prefetch examines every followed branch and writes it again.
+	recordPath := alice.GetPath(".git/causal-prefetched")
+	require.NoError(t, os.Remove(recordPath))
+	alice.RunGit("ls-remote", "--heads")
+	require.NoFileExists(t, recordPath)
+	alice.RunGit("fetch")
+	require.FileExists(t, recordPath)
 }
