@@ -104,14 +104,6 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
 	}
-	// background has the work that overlaps the requests and the checkout.
-	var background sync.WaitGroup
-	defer background.Wait()
-	if options.Message != "" && s.repo.Config.Get("maintenance.auto") != "false" {
-		// "git commit" does this. Nothing else packs the objects of a clone in which only these commands run.
-		git := s.repo.Git
-		background.Go(func() { _ = git.Run(ctx, "maintenance", "run", "--auto", "--quiet") })
-	}
 	// A replica without a majority still takes a push of mergeable files.
 	own, err := s.reconciler.Connect(ctx)
 	isCutOff := api.GetCode(err) == api.CodeNoQuorum
@@ -141,6 +133,9 @@ func (s *submitter) Submit(ctx context.Context, options commandline.SubmitOption
 		if submission.RecordSubmitOutcome(s.repo, options, err); err != nil {
 			return result, err
 		}
+		// What the server has left to do overlaps the checkout and the release.
+		var background sync.WaitGroup
+		defer background.Wait()
 		if err := s.followSubmit(ctx, submitted, revision, &background); err != nil {
 			if err := push.ReportFailedUpdate(ctx, s.reporter, result.Revision, err); err != nil {
 				return result, err
