@@ -80,7 +80,7 @@ func TestPullResumesAndReplacesAWrongPrefix(t *testing.T) {
 		}
 	}
 	pull := func(object objecttest.Object) error {
-		return receiver.Uploader.endpoint.PullLFS(t.Context(), source.Network.GetAddress(), objecttest.Repository, object.Object, store(receiver, object))
+		return receiver.endpoint.PullLFS(t.Context(), source.Network.GetAddress(), objecttest.Repository, object.Object, store(receiver, object))
 	}
 	for name, prepare := range map[string]func(objecttest.Object){
 		"cut response": func(objecttest.Object) { source.Store.CutOffset.Store(cutOffset) },
