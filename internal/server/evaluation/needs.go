@@ -104,10 +104,10 @@ func (s *Evaluator) ReadWithNeeds(ctx context.Context, request Request, read fun
 }
 
 func (r *Request) OpenAnswers() *peerAnswers {
-	if r.Answers == nil {
-		r.Answers = &peerAnswers{map[oid.ID]error{}, map[LFSContent][]byte{}, map[confirmationKey]bool{}}
+	if r.answers == nil {
+		r.answers = &peerAnswers{map[oid.ID]error{}, map[LFSContent][]byte{}, map[confirmationKey]bool{}}
 	}
-	return r.Answers
+	return r.answers
 }
 
 // AddConfirmation records that all of objects are durable in GCEpoch, except those in missing.
@@ -200,10 +200,10 @@ func (s *Evaluator) reachesAllReplicas() bool {
 }
 
 func (s *Session) getPeerAnswers() peerAnswers {
-	if s.Request.Answers == nil {
+	if s.Request.answers == nil {
 		return peerAnswers{}
 	}
-	return *s.Request.Answers
+	return *s.Request.answers
 }
 
 // requireGitObject waits for an object that is in the outbox, which takes only this replica's CPU.
@@ -254,7 +254,7 @@ func BatchLFSNeeds[Result any](s *Session, compute func() (Result, error)) (Resu
 func (s *Session) RequireConfirmedLFS(
 	gcEpoch uint64, objects []blobstore.Object,
 ) (missing []blobstore.Object, err error) {
-	missing, unanswered := s.Request.Answers.SplitObjects(gcEpoch, objects)
+	missing, unanswered := s.Request.answers.SplitObjects(gcEpoch, objects)
 	unconfirmed, err := s.LocalObjects.ListUnconfirmedLFS(s.Request.Repository, gcEpoch, unanswered)
 	if err != nil || len(unconfirmed) == 0 {
 		return missing, err

@@ -8,7 +8,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// Request identifies who asks, and of which repository.
+// Request identifies who asks, and of which repository. Its exported fields are sent in gob to a peer that evaluates it.
 type Request struct {
 	Repository string
 	Caller     state.Caller
@@ -23,8 +23,8 @@ type Request struct {
 	// ReleaseBranch, if it is a pushed branch, limits Release to the locks of its scope.
 	ReleaseBranch string
 
-	// Answers is nil until an evaluation has needed objects from a peer.
-	Answers *peerAnswers
+	// answers is nil until an evaluation has needed objects from a peer.
+	answers *peerAnswers
 	// SubmitFenceVersion is forwardedSubmit.FenceVersion at the leader, and otherwise nil.
 	SubmitFenceVersion *uint64
 	// LacksReservation forbids an evaluation to add to the caller's usage: see RunWithReservation.

@@ -71,7 +71,7 @@ func (s *Service) PreparePush(
 		return nil
 	}
 	prepared.confirmLFSObjects(attempt.Options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
-		knownMissing, unanswered := request.Answers.SplitObjects(prepared.gcEpoch, needed)
+		knownMissing, unanswered := request.OpenAnswers().SplitObjects(prepared.gcEpoch, needed)
 		missing, err := s.Objects.LFS.ConfirmLFS(ctx, request.Repository, prepared.gcEpoch, unanswered)
 		return append(missing, knownMissing...), err
 	})
