@@ -54,6 +54,20 @@ func NewFile(path string) *File { return &File{path: path} }
 // Read returns the current index, which is empty if the file is absent. It returns the same pointer while the file is unchanged.
 func (f *File) Read() (*Index, error) { return f.ReadVersion(f.path) }
 
+// Preload reads the index in the background, for a command that will edit it after a request. It also takes the page faults
+// of the edited copy, which for 200,000 entries cost more than the rest of the edit. The next Read reports a failure.
+func (f *File) Preload() {
+	go func() {
+		if index, err := f.Read(); err == nil && len(index.spareEntries) == 0 {
+			const spareCount = 1024
+			select {
+			case index.spareEntries <- slices.Concat(index.Entries, make([]Entry, spareCount))[:0]:
+			default:
+			}
+		}
+	}()
+}
+
 // ReadVersion returns the index at path, a hard link to a version of f or a copy of one. It decodes nothing if f has just read that link's version.
 func (f *File) ReadVersion(path string) (*Index, error) {
 	f.mutex.Lock()
@@ -98,7 +112,7 @@ func (f *File) readUnlessCached(path string) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	index.modifiedAt = identity.stat.Modified
+	index.modifiedAt, index.spareEntries = identity.stat.Modified, make(chan []Entry, 1)
 	f.cached = [2]cachedIndex{{index, identity}, f.cached[0]}
 	return index, nil
 }

@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"causal.example/causal/internal/git/object"
@@ -34,7 +35,7 @@ const (
 	intentToAddFlag  = 0x2000
 
 	extensionHeaderSize = 8
-	writeChunkSize      = 256 << 10
+	writeChunkSize      = 1 << 20
 )
 
 var errInvalid = errors.New("the index is truncated or corrupt, or its version is not 2, 3 or 4")
@@ -196,20 +197,24 @@ func (x *Index) encode(output io.Writer) (checksum oid.ID, _ error) {
 	if version == 2 && slices.ContainsFunc(x.Entries, func(entry Entry) bool { return entry.SkipWorktree || entry.IntentToAdd }) {
 		version = 3
 	}
-	hash, destination := sha1.New(), output //nolint:gosec // See the import.
-	if !x.skipsHash {
-		destination = io.MultiWriter(output, hash)
-	}
+	hash := sha1.New() //nolint:gosec // See the import.
+	// hashedChunk is hashed while it is written and the next chunk is encoded.
+	var hashedChunk []byte
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
 	chunk := append(make([]byte, 0, 2*writeChunkSize), signature...)
 	chunk = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(chunk, version), uint32(len(x.Entries)))
 	previousPath := ""
 	for position := range x.Entries {
 		chunk, previousPath = appendEntry(chunk, &x.Entries[position], version, previousPath), x.Entries[position].Path
 		if len(chunk) >= writeChunkSize {
-			if _, err := destination.Write(chunk); err != nil {
+			hashing.Wait()
+			if chunk, hashedChunk = hashedChunk[:0], chunk; !x.skipsHash {
+				hashing.Go(func() { hash.Write(hashedChunk) })
+			}
+			if _, err := output.Write(hashedChunk); err != nil {
 				return checksum, err
 			}
-			chunk = chunk[:0]
 		}
 	}
 	addExtension := func(name string, data []byte, isNeeded bool) {
@@ -221,7 +226,7 @@ func (x *Index) encode(output io.Writer) (checksum oid.ID, _ error) {
 	addExtension("REUC", x.resolveUndo, false)
 	addExtension("UNTR", x.untracked, false)
 	addExtension("sdir", nil, x.isSparse)
-	if !x.skipsHash {
+	if hashing.Wait(); !x.skipsHash {
 		hash.Write(chunk)
 		hash.Sum(checksum[:0])
 	}

@@ -39,6 +39,8 @@ type Index struct {
 	isSparse, skipsHash    bool
 	cacheTree              cacheTree
 	resolveUndo, untracked []byte
+	// spareEntries receives memory that File.Preload has touched, for the next edit.
+	spareEntries chan []Entry
 }
 
 // TreeReader returns the content of a tree object.
@@ -191,7 +193,12 @@ func (x *Index) applyEdits(edits []Entry) *Index {
 	slices.SortStableFunc(edits, compareEntries)
 	result, remaining := *x, x.Entries
 	result.resolveUndo = slices.Clip(x.resolveUndo)
-	result.Entries, result.cacheTree = make([]Entry, 0, len(x.Entries)+len(edits)), maps.Clone(x.cacheTree)
+	select {
+	case result.Entries = <-x.spareEntries:
+	default:
+		result.Entries = make([]Entry, 0, len(x.Entries)+len(edits))
+	}
+	result.cacheTree = maps.Clone(x.cacheTree)
 	for len(edits) > 0 {
 		path := edits[0].Path
 		start, end, editCount := search(remaining, path), search(remaining, path+"\x00"), search(edits, path+"\x00")

@@ -229,12 +229,27 @@ func TestCorruptIndexNeverPanics(t *testing.T) {
 	}
 }
 
-func BenchmarkLargeIndex(b *testing.B) {
+func TestGitAcceptsTheChecksumOfAnIndexOfSeveralChunks(t *testing.T) {
+	r := newRepository(t)
+	entries, blob := newLargeEntries()[:40_000], r.resolveID("HEAD:z")
+	for position := range entries {
+		entries[position].ID = blob
+	}
+	r.file.Preload()
+	r.updateIndex(true, entries...)
+	r.runGit("fsck")
+}
+
+func newLargeEntries() []Entry {
 	entries := make([]Entry, 200_000)
 	for number := range entries {
 		entries[number] = Entry{Path: fmt.Sprintf("Content/Maps/Area%03d/Actor%06d.uasset", number/400, number), Mode: object.ModeFile}
 	}
-	path := filepath.Join(b.TempDir(), "index")
+	return entries
+}
+
+func BenchmarkLargeIndex(b *testing.B) {
+	entries, path := newLargeEntries(), filepath.Join(b.TempDir(), "index")
 	require.NoError(b, New(entries).WriteCopy(path))
 	var index *Index
 	b.Run("read", func(b *testing.B) {

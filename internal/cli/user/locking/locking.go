@@ -91,7 +91,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 		}
 	}
 	if options.Sync {
-		go l.repo.Index.Read() //nolint:errcheck // This overlaps the first request. The next read reports a failure.
+		l.repo.Index.Preload()
 	}
 	request, err := BuildLockRequest(l.repo, options.Paths)
 	if err != nil {

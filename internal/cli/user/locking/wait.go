@@ -64,7 +64,7 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 		}
 		stopRenewal := startTurnRenewal(ctx, l.server, queue)
 		if err = followHead(ctx, l.repo, job.Options); err == nil {
-			go l.repo.Index.Read() //nolint:errcheck // As in Lock.
+			l.repo.Index.Preload()
 			l.server.Early.StartCatchUp(ctx, job.request)
 			job.result.Locks, err = l.RequestLocks(ctx, job.request)
 			err = l.syncAndLock(ctx, job, err)
