@@ -105,7 +105,7 @@ func CheckFilesOffline(ctx context.Context, repo *gitrepo.Repository, view Local
 		}
 		// The user's own push or a later fetch can be newer than the record.
 		if record.HeadRevision != "" && record.HeadContent != connection.FormatID(baseFile.ID) {
-			isContained, err := positions.ContainsRevision(ctx, repo, repo.BaseRevision, record.HeadRevision)
+			isContained, err := positions.ContainsRevision(repo, repo.BaseRevision, record.HeadRevision)
 			if err != nil {
 				return nil, err
 			}

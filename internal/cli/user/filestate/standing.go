@@ -185,7 +185,7 @@ func PlaceOffline(ctx context.Context, repo *gitrepo.Repository, files []*Assess
 			content = file.committed.ID
 		}
 		headContent, _ := oid.Parse(file.status.Head.Content) // A delete gives zero.
-		hasHead, err := positions.ContainsRevision(ctx, repo, repo.Head, file.status.Head.Revision)
+		hasHead, err := positions.ContainsRevision(repo, repo.Head, file.status.Head.Revision)
 		if err == nil && !hasHead && !headContent.IsZero() {
 			hasHead, err = history.HadContent(ctx, repo, repo.BaseRevision, repo.Head, file.Path, headContent)
 		}

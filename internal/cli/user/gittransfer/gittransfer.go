@@ -16,10 +16,12 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// WithProgress returns the runner that shows its progress meters on repo.Progress.
 func WithProgress(repo *gitrepo.Repository) gitcli.Runner {
 	return repo.Git.WithProgress(repo.Progress)
 }
 
+// GetProgressOption returns the option that turns a transfer's meter on or off to match WithProgress.
 func GetProgressOption(repo *gitrepo.Repository) string {
 	if repo.Progress == nil {
 		return "--no-progress"

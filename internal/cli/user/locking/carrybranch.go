@@ -41,7 +41,7 @@ type branchReader struct {
 func (r branchReader) searchRevision(ctx context.Context, revision oid.ID, paths []string) (reference.Branch, []reference.Referrer, error) {
 	branch := reference.Branch{MovedTo: r.movedTo}
 	var err error
-	if branch.Changes, err = r.listChanges(ctx, revision); err != nil {
+	if branch.Changes, err = r.listChanges(revision); err != nil {
 		return branch, nil, err
 	}
 	if branch.Commits, err = history.ListCommitPaths(ctx, r.repo, revision, r.parent, r.commitPaths); err != nil {
@@ -81,7 +81,7 @@ func (r branchReader) listTransientPaths(revision oid.ID, commits [][]string) ([
 }
 
 // listChanges omits submodules, and the sidecars of directories, which AddDirectorySidecars adds.
-func (r branchReader) listChanges(ctx context.Context, revision oid.ID) ([]reference.Change, error) {
+func (r branchReader) listChanges(revision oid.ID) ([]reference.Change, error) {
 	mergeBase, err := r.repo.Ancestry.FindMergeBase(r.parent, revision)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func LoadCarriedFiles(ctx context.Context, repo *gitrepo.Repository, plan catchu
 	}
 	files, err := lookUpCarriedFiles(repo, plan)
 	for index := 0; err == nil && index < len(files); index++ {
-		err = mergeCarriedMode(ctx, repo, plan, &files[index])
+		err = mergeCarriedMode(repo, plan, &files[index])
 	}
 	if err == nil {
 		files, err = addDirectorySidecars(ctx, repo, plan, files)
@@ -51,7 +51,7 @@ func LoadCarriedFiles(ctx context.Context, repo *gitrepo.Repository, plan catchu
 }
 
 // mergeCarriedMode gives file the executable bit that the parent of plan has, if only the parent has changed it.
-func mergeCarriedMode(ctx context.Context, repo *gitrepo.Repository, plan catchup.Plan, file *carry.File) error {
+func mergeCarriedMode(repo *gitrepo.Repository, plan catchup.Plan, file *carry.File) error {
 	ours, err := repo.Trees.LookUpFile(plan.Parent, file.Path)
 	if err != nil || ours.IsAbsent() || file.IsAbsent() || ours.Mode == file.Mode {
 		return err

@@ -31,6 +31,7 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/catchup"
+	"causal.example/causal/internal/cli/user/plan/lockrequest"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -38,7 +39,6 @@ import (
 	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
-	"causal.example/causal/internal/git/filekey"
 )
 
 // Locker takes the locks of one request, all of them or none.
@@ -99,7 +99,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	}
 	hasOnlyFiles := !request.SkipMergeable
 	if len(options.Paths) > 1 && !options.IsForRestore {
-		skipNewTextFiles(l.repo, &request)
+		request = lockrequest.SkipNewTextFiles(request, func(path string) bool { return l.repo.IsOnDisk(path) && !snapshot.IsBinaryOnDisk(l.repo, path) })
 	}
 	request.Move = options.Move
 	ledger, err := l.store.ReadLedger()
@@ -153,7 +153,7 @@ func advanceBase(ctx context.Context, repo *gitrepo.Repository, server *connecti
 	revisions := sliceutil.MapSlice(refusal.ListRefusedFiles(result), func(file *api.Refusal) string { return file.MissingRevision })
 	slices.Sort(revisions)
 	for _, revision := range slices.Compact(revisions) {
-		if isInHead, _ := positions.ContainsRevision(ctx, repo, repo.Head, revision); !isInHead {
+		if isInHead, _ := positions.ContainsRevision(repo, repo.Head, revision); !isInHead {
 			return false
 		}
 	}
@@ -172,80 +172,37 @@ func advanceBase(ctx context.Context, repo *gitrepo.Repository, server *connecti
 	return true
 }
 
-// BuildLockRequest expands directories and globs to the files of the base
-// revision. A file that was never pushed needs no lock, and locking a new text
-// file would make it unmergeable for good.
+// BuildLockRequest returns the request for the path arguments on the current branch.
 func BuildLockRequest(repo *gitrepo.Repository, arguments []string) (api.LockRequest, error) {
 	return expandLockRequest(repo, arguments, api.LockRequest{Branch: repo.Branch})
 }
 
-// expandLockRequest adds the files of arguments to request. If that has none yet, each argument must match a file.
-func expandLockRequest(repo *gitrepo.Repository, arguments []string, request api.LockRequest) (api.LockRequest, error) {
-	isFirstExpansion := len(request.Paths) == 0
-	selectors, err := selection.ParseLockSelectors(repo, arguments)
+// expandLockRequest is lockrequest.AddArguments for the path arguments texts, in the base revision.
+func expandLockRequest(repo *gitrepo.Repository, texts []string, request api.LockRequest) (api.LockRequest, error) {
+	selectors, err := selection.ParseLockSelectors(repo, texts)
 	if err != nil {
 		return request, err
 	}
-	isListed := map[filekey.Key]bool{}
-	for _, listedPath := range request.Paths {
-		isListed[filekey.FromPath(listedPath)] = true
-	}
+	arguments := make([]lockrequest.Argument, len(selectors))
 	for index, selector := range selectors {
-		matchCount := 0
-		addFile := func(file trees.File) error {
-			matchCount++
-			if key := filekey.FromPath(file.Path); !isListed[key] {
-				isListed[key], request.Paths = true, append(request.Paths, file.Path)
-			}
-			if len(request.Paths) > api.MaxBatchSize {
-				return api.Refusef(api.CodeTooLarge, "That is more than %d files, the limit for one lock request. Name smaller directories.", api.MaxBatchSize)
-			}
-			return nil
-		}
-		if selector.IsSingleFile() {
-			err = cmp.Or(addFile(trees.File{Path: selector.Path}), reserveIfAbsent(repo, &request, selector.Path))
-		} else {
-			request.SkipMergeable = true
-			err = expandPushedFiles(repo, selector, addFile)
-		}
+		pushed, err := repo.Trees.LookUpFile(repo.BaseRevision, selector.Path)
 		if err != nil {
 			return request, err
 		}
-		if matchCount == 0 && isFirstExpansion {
-			return request, advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
+		arguments[index] = lockrequest.Argument{Text: texts[index], IsPushed: !pushed.IsAbsent(), VisitPushedFiles: func(visit func(string) error) error {
+			// A directory may have replaced the file pushed.
+			if pushed.Mode.IsBlob() {
+				if err := visit(pushed.Path); err != nil {
+					return err
+				}
+			}
+			return pathspec.ExpandSelector(repo, repo.BaseRevision, selector, func(file trees.File) error { return visit(file.Path) })
+		}}
+		if selector.IsSingleFile() {
+			arguments[index].FilePath = selector.Path
 		}
 	}
-	return request, nil
-}
-
-// expandPushedFiles calls visit for the base revision's files that selector matches, including one that a directory has replaced.
-func expandPushedFiles(repo *gitrepo.Repository, selector pathspec.Selector, visit func(trees.File) error) error {
-	replaced, err := repo.Trees.LookUpFile(repo.BaseRevision, selector.Path)
-	if err == nil && replaced.Mode.IsBlob() {
-		err = visit(replaced)
-	}
-	if err != nil {
-		return err
-	}
-	return pathspec.ExpandSelector(repo, repo.BaseRevision, selector, visit)
-}
-
-// reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.
-func reserveIfAbsent(repo *gitrepo.Repository, request *api.LockRequest, namedPath string) error {
-	pushed, err := repo.Trees.LookUpFile(repo.BaseRevision, namedPath)
-	if pushed.IsAbsent() {
-		request.ReservedPaths = append(request.ReservedPaths, namedPath)
-	}
-	return err
-}
-
-// skipNewTextFiles leaves it to the server's attributes whether the unpushed text files of request are
-// locked. A shell's glob names them too, and a lock would make them unmergeable for good.
-func skipNewTextFiles(repo *gitrepo.Repository, request *api.LockRequest) {
-	isText := func(path string) bool { return repo.IsOnDisk(path) && !snapshot.IsBinaryOnDisk(repo, path) }
-	reservedCount := len(request.ReservedPaths)
-	request.ReservedPaths = slices.DeleteFunc(request.ReservedPaths, isText)
-	request.SkipMergeable = request.SkipMergeable || len(request.ReservedPaths) < reservedCount
+	return lockrequest.AddArguments(request, arguments)
 }
 
 // lockAndReconcile makes the first lock request. The ledger and the view are

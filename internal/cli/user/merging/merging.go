@@ -311,7 +311,7 @@ func (m *Merger) removeSquashedCarries(ctx context.Context, job *mergeJob) error
 			continue
 		}
 		if _, isKnown := isInSource[file.Revision]; !isKnown {
-			if isInSource[file.Revision], err = positions.ContainsRevision(ctx, m.repo, job.Theirs, file.Revision); err != nil {
+			if isInSource[file.Revision], err = positions.ContainsRevision(m.repo, job.Theirs, file.Revision); err != nil {
 				return err
 			}
 		}

@@ -145,7 +145,7 @@ func HasSameContent(left, right trees.File) bool {
 }
 
 // ContainsRevision reports whether commit is, or descends from, a revision that the clone may lack.
-func ContainsRevision(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, revision string) (bool, error) {
+func ContainsRevision(repo *gitrepo.Repository, commit oid.ID, revision string) (bool, error) {
 	ancestor, err := oid.Parse(revision)
 	if err != nil || commit.IsZero() {
 		return false, err
