@@ -12,9 +12,19 @@ import (
 	"causal.example/causal/internal/timing"
 )
 
-// gcPercent lets the heap grow to the memory limit under load, because each
-// collection delays the requests in flight.
-const gcPercent = 300
+// A collection delays the requests in flight for a time that grows with the live heap. So from largeHeapBytes
+// on, the heap grows to the memory limit before each. The runtime still collects an idle heap every two minutes.
+const (
+	smallHeapGCPercent, largeHeapGCPercent = 300, 2000
+	largeHeapBytes                         = 256 << 20
+)
+
+func selectGCPercent(liveBytes uint64) int {
+	if liveBytes >= largeHeapBytes {
+		return largeHeapGCPercent
+	}
+	return smallHeapGCPercent
+}
 
 const (
 	// minHeadroomPercent is the least share of the live heap that may be garbage. With
@@ -48,7 +58,20 @@ func (b memoryBudget) configureHeap(ctx context.Context) {
 		go b.keepHeadroom(ctx)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(smallHeapGCPercent)
+		go adjustGCPercent(ctx)
+	}
+}
+
+// adjustGCPercent applies selectGCPercent until ctx ends.
+func adjustGCPercent(ctx context.Context) {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := smallHeapGCPercent; timing.Sleep(ctx, limitUpdateInterval); {
+		runtimemetrics.Read(samples)
+		if next := selectGCPercent(samples[0].Value.Uint64()); next != percent { // Setting it stops the world.
+			percent = next
+			debug.SetGCPercent(percent)
+		}
 	}
 }
 

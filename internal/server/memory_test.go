@@ -3,6 +3,7 @@ package server
 import (
 	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 	"testing"
 	"time"
 
@@ -21,4 +22,22 @@ func TestMemoryLimitFollowsALiveHeapThatApproachesIt(t *testing.T) {
 	runtime.KeepAlive(live)
 	runtime.GC()
 	require.Eventually(t, func() bool { return getLimit() == goLimit }, time.Minute, 10*time.Millisecond)
+}
+
+func TestOnlyALargeLiveHeapGrowsToTheMemoryLimit(t *testing.T) {
+	samples := []runtimemetrics.Sample{{Name: "/gc/gogc:percent"}}
+	waitForPercent := func(expected uint64) {
+		runtime.GC()
+		require.Eventually(t, func() bool {
+			runtimemetrics.Read(samples)
+			return samples[0].Value.Uint64() == expected
+		}, time.Minute, 10*time.Millisecond)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(smallHeapGCPercent))
+	go adjustGCPercent(t.Context())
+
+	live := make([]byte, largeHeapBytes)
+	waitForPercent(largeHeapGCPercent)
+	runtime.KeepAlive(live)
+	waitForPercent(smallHeapGCPercent)
 }

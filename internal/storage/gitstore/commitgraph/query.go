@@ -2,8 +2,8 @@ package commitgraph
 
 import (
 	"slices"
-	"sync"
 
+	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -82,7 +82,7 @@ type painter struct {
 }
 
 // painters have all flags cleared, so a query costs the range that it paints and not the whole graph.
-var painters = sync.Pool{New: func() any { return new(painter) }}
+var painters = freelist.New(func() *painter { return new(painter) })
 
 const (
 	flagLeft uint8 = 1 << iota
@@ -92,7 +92,7 @@ const (
 
 // newPainter returns a painter that the caller must release.
 func (g *Graph) newPainter() *painter {
-	p, graph := painters.Get().(*painter), g.getSnapshot()
+	p, graph := painters.Get(), g.getSnapshot()
 	nodeCount := len(graph.nodes)
 	*p = painter{graph: graph, flags: slices.Grow(p.flags[:0], nodeCount)[:nodeCount], lowest: uint32(nodeCount)}
 	return p
