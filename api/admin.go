@@ -26,8 +26,9 @@ type User struct {
 	Name string `json:"name"`
 	// IsAdmin makes the user an admin of the cluster and of every repository.
 	IsAdmin bool `json:"is_admin"`
-	// Roles is keyed by repository name.
+	// Roles is keyed by repository name. It includes the roles of Groups.
 	Roles  map[string]Role `json:"roles"`
+	Groups []string        `json:"groups,omitempty"`
 	Tokens []Token         `json:"tokens"`
 	// Quota has the limits that an admin has set. The others are those of DefaultQuota.
 	Quota Quota `json:"quota,omitzero"`
@@ -120,8 +121,10 @@ type SetRoleRequest struct {
 
 // RoleList is the reply to GET {R}/roles, for the repository's admins.
 type RoleList struct {
-	// Roles is keyed by user name. It includes the cluster admins.
+	// Roles is keyed by user name. It includes the cluster admins, and the members of GroupRoles.
 	Roles map[string]Role `json:"roles"`
+	// GroupRoles is keyed by group name.
+	GroupRoles map[string]Role `json:"group_roles,omitempty"`
 }
 
 // Member is the body of POST /api/v1/members. DELETE /api/v1/members/{name}

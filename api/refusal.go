@@ -26,12 +26,14 @@ const (
 	CodeAmbiguousScope  Code = "ambiguous_scope"  // A new branch could join several scopes.
 	CodeMissingObject   Code = "missing_object"   // A Git or LFS object was not uploaded.
 	CodeRefMoved        Code = "ref_moved"        // A ref is not at the tip that the push expects.
+	CodeStatusPending   Code = "status_pending"   // A status that a rule requires is missing or pending.
+	CodeStatusFailed    Code = "status_failed"    // A status that a rule requires is a failure.
 	CodeConflict        Code = "conflict"         // The current state does not allow the request.
 	CodeDryRun          Code = "dry_run"          // The request would be accepted, and asked not to be.
 	CodeInvalid         Code = "invalid"          // The request is malformed.
 	CodeTooLarge        Code = "too_large"        // The request exceeds a documented limit.
 	CodeUnauthenticated Code = "unauthenticated"  // The user name or token is missing or wrong.
-	CodeForbidden       Code = "forbidden"        // The user's role does not allow the request.
+	CodeForbidden       Code = "forbidden"        // The user's role, or a rule, does not allow the request.
 	CodeNotFound        Code = "not_found"        // The repository, scope or lock does not exist.
 	CodeNoQuorum        Code = "no_quorum"        // The replica has no majority; nothing changed.
 	CodeUnavailable     Code = "unavailable"      // The replica is overloaded or failing; nothing changed.
@@ -73,6 +75,8 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 
 	Path   string `json:"path,omitempty"`
 	Branch string `json:"branch,omitempty"`
+	// RuleID is the Rule that refuses the request, or 0.
+	RuleID uint64 `json:"rule_id,omitempty"`
 	// Lock is the conflicting lock, with CodeHeld.
 	Lock *Lock `json:"lock,omitempty"`
 	// MissingRevision and MissingLink are set whenever the branch or working

@@ -93,13 +93,12 @@ func (c *Client) SetSettings(ctx context.Context, settings api.RepositorySetting
 	return write[api.Repository](ctx, c, http.MethodPut, c.formatAPIPath("/settings"), settings)
 }
 
-// ListRoles returns the role of each user who has access to the repository.
-func (c *Client) ListRoles(ctx context.Context) (roles map[string]api.Role, isStale bool, err error) {
-	reply, isStale, err := read[api.RoleList](ctx, c, c.formatAPIPath("/roles"))
-	return reply.Roles, isStale, err
+// ListRoles returns the role of each user and group with access to the repository.
+func (c *Client) ListRoles(ctx context.Context) (list api.RoleList, isStale bool, err error) {
+	return read[api.RoleList](ctx, c, c.formatAPIPath("/roles"))
 }
 
-// SetRole sets user's role in the repository.
+// SetRole sets the role of user, which may name a group, in the repository.
 func (c *Client) SetRole(ctx context.Context, user string, role api.Role) error {
 	_, err := write[api.SetRoleRequest](ctx, c, http.MethodPut, c.formatAPIPath("/roles/"+url.PathEscape(user)), api.SetRoleRequest{Role: role})
 	return err

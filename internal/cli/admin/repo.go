@@ -40,10 +40,11 @@ func newRepoCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{create, set} {
 		command.Flags().BoolVar(&settings.RequiresBase, requireBaseFlag, true, requireBaseUsage)
 	}
-	command := newGroupCommand("repo", "Manage repositories and roles", create, set,
+	command := newGroupCommand("repo", "Manage repositories, with their roles and rules", create, set,
 		remote.newCommand("list", "List the repositories that you can read", listRepositories),
-		remote.newCommand("grant REPO USER ROLE", "Set a user's role: none, read, write or admin", grantRole),
-		remote.newCommand("roles REPO", "List the users who have access", listRoles),
+		remote.newCommand("grant REPO USER_OR_GROUP ROLE", "Set a role: none, read, write or admin", grantRole),
+		remote.newCommand("roles REPO", "List the users and groups that have access", listRoles),
+		newRuleCommand(&remote), newStatusCommand(&remote), newPushLogCommand(&remote),
 	)
 	remote.addFlags(command)
 	return command
@@ -66,13 +67,16 @@ func grantRole(command *cobra.Command, server *client.Client, arguments []string
 }
 
 func listRoles(command *cobra.Command, server *client.Client, _ []string) error {
-	roles, isStale, err := server.ListRoles(command.Context())
+	list, isStale, err := server.ListRoles(command.Context())
 	if err != nil {
 		return err
 	}
 	var rows [][]string
-	for _, user := range slices.Sorted(maps.Keys(roles)) {
-		rows = append(rows, []string{user, string(roles[user])})
+	for _, user := range slices.Sorted(maps.Keys(list.Roles)) {
+		rows = append(rows, []string{user, string(list.Roles[user])})
+	}
+	for _, group := range slices.Sorted(maps.Keys(list.GroupRoles)) {
+		rows = append(rows, []string{group + " (group)", string(list.GroupRoles[group])})
 	}
 	return printTable(command, isStale, []string{"USER", "ROLE"}, rows)
 }

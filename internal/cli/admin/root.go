@@ -31,6 +31,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newServeCommand(),
 		newMemberCommand(),
 		newUserCommand(),
+		newUserGroupCommand(),
 		newRepoCommand(),
 		newImportCommand(),
 		newVerifyCommand(),

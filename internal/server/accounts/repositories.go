@@ -3,7 +3,6 @@ package accounts
 import (
 	"context"
 	"fmt"
-	"maps"
 	"strings"
 
 	"causal.example/causal/api"
@@ -80,9 +79,9 @@ func (s *Service) SetSettings(ctx context.Context, caller state.Caller, name str
 	return api.Repository{Name: name, RepositorySettings: settings}, err
 }
 
-// ListRoles returns the role of each user who has access to a repository.
+// ListRoles returns the role of each user and group with access to a repository.
 func (s *Service) ListRoles(ctx context.Context, caller state.Caller, repository string) (list api.RoleList, isStale bool, err error) {
-	list.Roles = map[string]api.Role{}
+	list.Roles, list.GroupRoles = map[string]api.Role{}, map[string]api.Role{}
 	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
 		if _, err := caller.Authorize(view, repository, state.RoleAdmin); err != nil {
 			return err
@@ -92,13 +91,18 @@ func (s *Service) ListRoles(ctx context.Context, caller state.Caller, repository
 				list.Roles[user.Name] = api.Role(role.String())
 			}
 		}
+		for group := range state.Groups.Scan(view) {
+			if role := group.Roles[repository]; role != state.RoleNone {
+				list.GroupRoles[group.Name] = api.Role(role.String())
+			}
+		}
 		return nil
 	})
 	return list, isStale, err
 }
 
-// SetRole sets a user's role in a repository, and records that in its audit log.
-func (s *Service) SetRole(ctx context.Context, caller state.Caller, repository, userName string, roleName api.Role) error {
+// SetRole sets the role of a user or a group in a repository, and records that in its audit log.
+func (s *Service) SetRole(ctx context.Context, caller state.Caller, repository, accountName string, roleName api.Role) error {
 	role, err := parseRole(roleName)
 	if err != nil {
 		return err
@@ -107,20 +111,19 @@ func (s *Service) SetRole(ctx context.Context, caller state.Caller, repository, 
 		if _, err := caller.Authorize(txn, repository, state.RoleAdmin); err != nil {
 			return err
 		}
-		user, err := getUser(txn, userName)
-		if err != nil {
-			return err
+		name := strings.ToLower(accountName)
+		if group, isGroup := state.GroupKey(name).Get(txn); isGroup {
+			setGroupRole(txn, group, repository, role)
+		} else {
+			user, err := getUser(txn, accountName)
+			if err != nil {
+				return err
+			}
+			user.Roles = replaceRole(user.Roles, repository, role)
+			state.UserKey(name).Put(txn, user)
 		}
-		roles := map[string]state.Role{}
-		maps.Copy(roles, user.Roles)
-		roles[repository] = role
-		if role == state.RoleNone {
-			delete(roles, repository)
-		}
-		user.Roles = roles
-		state.UserKey(user.Name).Put(txn, user)
 		txn.AppendAudit(repository, api.AuditEntry{
-			Time: getCurrentTime(), Actor: caller.Name, Action: "set_role", Subject: user.Name, Detail: role.String(),
+			Time: getCurrentTime(), Actor: caller.Name, Action: "set_role", Subject: name, Detail: role.String(),
 		})
 		return nil
 	})

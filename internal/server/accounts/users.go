@@ -46,7 +46,7 @@ func (s *Service) ListUsers(ctx context.Context, caller state.Caller) (list api.
 
 // CreateUser creates a user without tokens or roles.
 func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request api.CreateUserRequest) (api.User, error) {
-	name, err := parseUserName(request.Name)
+	name, err := parseAccountName("User", request.Name)
 	if err != nil {
 		return api.User{}, err
 	}
@@ -59,7 +59,7 @@ func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request a
 			return api.Refusef(api.CodeConflict, "User %s already exists.", name)
 		}
 		state.UserKey(name).Put(txn, user)
-		return nil
+		return refuseGroupName(txn, name)
 	}); err != nil {
 		return api.User{}, err
 	}
@@ -70,7 +70,7 @@ func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request a
 // BootstrapAdmin makes userName a cluster admin, creating the user if needed,
 // and returns a new token. Its caller must have proved control of a replica.
 func (s *Service) BootstrapAdmin(ctx context.Context, userName string) (api.Token, error) {
-	name, err := parseUserName(userName)
+	name, err := parseAccountName("User", userName)
 	if err != nil {
 		return api.Token{}, err
 	}
@@ -82,7 +82,7 @@ func (s *Service) BootstrapAdmin(ctx context.Context, userName string) (api.Toke
 			return err
 		}
 		state.UserKey(name).Put(txn, user)
-		return nil
+		return refuseGroupName(txn, name)
 	}); err != nil {
 		return api.Token{}, err
 	}
@@ -221,11 +221,12 @@ func refuseOwnDemotion(caller state.Caller, edited state.User) error {
 	return nil
 }
 
-func parseUserName(text string) (string, error) {
+// parseAccountName takes "User" or "Group" as noun.
+func parseAccountName(noun, text string) (string, error) {
 	name := strings.ToLower(text)
 	if !userNamePattern.MatchString(name) {
 		return "", api.Refusef(api.CodeInvalid,
-			"User name %.100q must be 1 to %d ASCII letters, digits or the characters . _ @ - and start with a letter or digit.", text, MaxNameLength)
+			"%s name %.100q must be 1 to %d ASCII letters, digits or the characters . _ @ - and start with a letter or digit.", noun, text, MaxNameLength)
 	}
 	return name, nil
 }
@@ -261,9 +262,9 @@ func addToken(user *state.User, token state.Token) error {
 }
 
 func describeUser(user state.User) api.User {
-	described := api.User{Name: user.Name, IsAdmin: user.IsAdmin, Roles: map[string]api.Role{}, Tokens: []api.Token{}, Quota: api.Quota(user.Quota)}
-	for repository, role := range user.Roles {
-		described.Roles[repository] = api.Role(role.String())
+	described := api.User{
+		Name: user.Name, IsAdmin: user.IsAdmin, Roles: describeRoles(user.Roles, user.GroupRoles), Groups: user.Groups,
+		Tokens: []api.Token{}, Quota: api.Quota(user.Quota),
 	}
 	for _, token := range user.Tokens {
 		described.Tokens = append(described.Tokens, describeToken(token))

@@ -35,6 +35,7 @@ type replicaData struct {
 	callReplicate func(replicate ReplicateFunc) error
 
 	attributes sync.Map // repository name -> cachedAttributes
+	policies   sync.Map // repository name -> cachedPolicy
 	storedTips sync.Map // refname.BranchID -> storedTip
 	// migratedSequences maps a repository's name to a sequence number from which its moves are recorded.
 	migratedSequences sync.Map

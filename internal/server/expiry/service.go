@@ -1,4 +1,4 @@
-// Package expiry deletes old request outcomes, abandoned stages and lapsed wait queues.
+// Package expiry deletes old request outcomes, abandoned stages, lapsed wait queues and old entries of the push logs.
 package expiry
 
 import (
@@ -19,4 +19,5 @@ func (s *Service) Start() {
 	s.Background.Go(s.runOutcomeExpiry)
 	s.Background.Go(func() { s.runExpiry(stageExpiryInterval, "drop abandoned stages", s.Database.DropStages) })
 	s.Background.Go(func() { s.runExpiry(queueExpiryInterval, "drop lapsed wait queues", s.Database.DropQueues) })
+	s.Background.Go(func() { s.runExpiry(pushLogExpiryInterval, "expire the push logs", s.expirePushLogs) })
 }

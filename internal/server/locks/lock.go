@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/input"
 	"causal.example/causal/internal/server/linkreport"
@@ -179,6 +180,10 @@ func (w *WorkingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 			if !w.IsCurrent() {
 				return nil, evaluation.ErrNeedsCurrentView // No read set covers a file that is left out.
 			}
+			continue
+		}
+		if refusal := access.CheckLock(w.Session, w.branch, checks.paths[index]); refusal != nil {
+			refusals = append(refusals, refusal)
 			continue
 		}
 		holder := check.Record.Holder

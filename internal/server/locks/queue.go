@@ -13,6 +13,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/input"
 	"causal.example/causal/internal/server/quota"
@@ -55,6 +56,8 @@ func (s *Service) WaitInQueue(ctx context.Context, request evaluation.Request, b
 			files[index], _ = current.FindLockRecord(state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)})
 			if body.Leave {
 				leaveQueue(current, files[index], now)
+			} else if refusal := access.CheckLock(current, body.Branch, path); refusal != nil {
+				return refusal
 			}
 		}
 		if body.Leave {

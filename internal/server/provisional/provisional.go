@@ -180,7 +180,8 @@ func (s *Service) checkProvisionalPush(current *evaluation.Session, attempt *pus
 		return err
 	}
 	rules.Ledger = provisionalLedger{evaluation.Ledger{Session: current, BaseTips: baseTips}, input.plans}
-	input.plan, err = attempt.PlanBranches(objects, rules, attempt.Commands)
+	// The replay requires the statuses of the journaled tips, so this check does too.
+	input.plan, err = attempt.PlanAllowedBranches(objects, rules, attempt.Commands, nil)
 	if err != nil {
 		return err
 	}

@@ -127,8 +127,10 @@ func (s *Service) replayPush(current *evaluation.Session, entry *pushjournal.Ent
 	}
 	attempt := &push.Attempt{Options: push.Options{Scope: entry.Scope}, Incoming: workspace, IsServerMade: true}
 	attempt.JournaledScopes, attempt.HasInferredScopes = map[string]string{}, entry.ScopeSequence != 0
+	attempt.ClientTips = map[string]oid.ID{}
 	var automaticMerges []oid.ID
 	for index, update := range entry.Updates {
+		attempt.ClientTips[string(update.Ref)] = update.NewTip
 		if !isDefaultScopeOutdated(current, entry, update) {
 			attempt.JournaledScopes[string(update.Ref)] = update.NewBranchScope
 		}

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/linkreport"
+	"causal.example/causal/internal/server/pushlog"
 	"causal.example/causal/internal/server/quota"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/spelling"
@@ -38,6 +39,8 @@ type Attempt struct {
 	JournaledScopes map[string]string
 	// HasInferredScopes reports that the client did not name JournaledScopes.
 	HasInferredScopes bool
+	// ClientTips is set for a submit and a replay. It has, by ref name, the tip that the client sent, whose statuses the rules require.
+	ClientTips map[string]oid.ID
 	// SubmitMerge implements chain.Push.SubmitMerge.
 	SubmitMerge oid.ID
 	// StartSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
@@ -80,7 +83,7 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if p.Prepared != nil {
 		objects.Prepared = &p.Prepared.PreparedContent
 	}
-	if p.Plan, err = p.PlanBranches(objects, rules, commands); err != nil {
+	if p.Plan, err = p.PlanAllowedBranches(objects, rules, commands, p.ClientTips); err != nil {
 		return err
 	}
 	if err := protectRefs(objects, p.Plan, commands, p.Options); err != nil {
@@ -113,6 +116,9 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	}
 	if err := WriteRefs(s, objects.Git, commands, p.Plan); err != nil {
 		return err
+	}
+	if s.Staged == nil { // A large submit logs its stage and its merge as one update.
+		pushlog.Append(s, p.getKind(), commands...)
 	}
 	s.Txn.ReportSequence(&p.CommitSequence)
 	if p.Options.Unlock {

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/advertise"
 	"causal.example/causal/internal/server/branchpause"
 	"causal.example/causal/internal/server/evaluation"
@@ -57,6 +58,7 @@ type Services struct {
 	Advertiser  *advertise.Service
 	Retracts    *retract.Service
 	Queries     *query.Service
+	Access      *access.Service
 
 	background *periodic.Runner
 }
@@ -91,6 +93,7 @@ func connectServices(config Config, journal *pushjournal.Journal) *Services {
 		Reservations: &quota.Reservations{Database: database}, Network: config.Network, Budget: config.Budget,
 		GetStatus: getStatus, Logger: logger, Timeout: locks.DefaultTimeout,
 	}
+	s.Access = &access.Service{Evaluator: evaluator}
 	s.Scopes = &scopes.Service{Evaluator: evaluator}
 	s.Queries = &query.Service{Evaluator: evaluator, Withdrawals: s.Withdrawals}
 	s.Retracts = &retract.Service{Evaluator: evaluator, Queries: s.Queries, Withdrawals: s.Withdrawals, Pauses: s.Pauses}

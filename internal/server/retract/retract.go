@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/branchpause"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/input"
@@ -240,6 +241,9 @@ func (r retractor) evaluateUnlanded(body api.RetractUnlandedRequest, candidates 
 
 // commitUpdates writes and audits updates, unless this is a dry run, and returns them by revision.
 func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits, error) {
+	if err := access.CheckRetract(r.Session, updates); err != nil {
+		return nil, err
+	}
 	voided := groupByRevision(updates)
 	if r.isDryRun {
 		return voided, nil

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/ancestry"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/push"
+	"causal.example/causal/internal/server/pushlog"
 	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/state"
 )
@@ -78,6 +80,7 @@ func (s *Service) stageSubmit(ctx context.Context, next *submit) (err error) {
 			return errNotInBatch
 		}
 		current.Keys.Ref(next.refName).Forget(txn)
+		txn.ForgetPushes()
 		staged.oldTip, staged.NewTip, staged.IsTrunk = command.Old, command.New, plan.Branches[0].IsTrunk
 		for _, anchor := range plan.Anchors {
 			link := evaluation.StagedLink{File: anchor.File, Index: anchor.LinkIndex}
@@ -114,10 +117,15 @@ func (u *submit) commitStage(s *evaluation.Session) error {
 		if err := push.WriteRefs(s, u.incoming.Reader, []gitproto.Command{command}, u.attempt.Plan); err != nil {
 			return err
 		}
-		if ref.Tip == staged.oldTip {
-			return nil
+		if ref.Tip != staged.oldTip {
+			if err := u.mergeStage(s, ref.Tip); err != nil {
+				return err
+			}
 		}
-		return u.mergeStage(s, ref.Tip)
+		landed, _ := key.Get(s.Txn)
+		command.New = landed.Tip
+		pushlog.Append(s, api.PushKindSubmit, command)
+		return nil
 	})
 	if err == nil {
 		staged.refVersion = key.GetVersion(s.Txn)

@@ -132,7 +132,7 @@ func (u *submit) recordLanding(s *evaluation.Session) {
 func (u *submit) newAttempt(workspace *gitstore.Incoming) *push.Attempt {
 	attempt := &push.Attempt{
 		Commands: []gitproto.Command{{Ref: u.refName, Old: u.landing.oldTip, New: u.landing.newTip}},
-		Options:  u.options, Incoming: workspace, Prepared: u.prepared,
+		Options:  u.options, Incoming: workspace, Prepared: u.prepared, ClientTips: map[string]oid.ID{u.refName: u.tip},
 	}
 	if u.landing.changeCounts != nil {
 		attempt.SubmitMerge = u.landing.newTip

@@ -28,6 +28,9 @@ type User struct {
 	Roles   map[string]Role `cbor:"3,keyasint,omitempty"`
 	Tokens  []Token         `cbor:"4,keyasint,omitempty"`
 	Quota   Quota           `cbor:"5,keyasint,omitzero"`
+	// Groups has the names of the user's groups, and GroupRoles their highest role in each repository.
+	Groups     []string        `cbor:"6,keyasint,omitempty"`
+	GroupRoles map[string]Role `cbor:"7,keyasint,omitempty"`
 }
 
 // Quota is the stored form of api.Quota.
@@ -47,7 +50,7 @@ func (u User) GetRole(repository string) Role {
 	if u.IsAdmin {
 		return RoleAdmin
 	}
-	return u.Roles[repository]
+	return max(u.Roles[repository], u.GroupRoles[repository])
 }
 
 // Token is a credential, of which only the SHA-256 is stored.
@@ -76,4 +79,7 @@ type Repository struct {
 	Name string `cbor:"1,keyasint"`
 	// RequiresBase refuses lock requests that carry no base revision.
 	RequiresBase bool `cbor:"2,keyasint,omitempty"`
+	// RuleCount is the number of RepositoryKeys.Rules, and LastRuleID the highest id that one has ever had.
+	RuleCount  int    `cbor:"10,keyasint,omitempty"`
+	LastRuleID uint64 `cbor:"11,keyasint,omitempty"`
 }

@@ -1,0 +1,237 @@
+package access
+
+import (
+	"cmp"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/access/policy"
+	"causal.example/causal/internal/server/ancestry"
+	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// A path rule compares a branch's old and new tips, so it holds for every way in which a file can change:
+// an edit, a delete, each half of a move, a carry, a merge or a forced update.
+
+// PushCheck applies the rules to one evaluation of a push.
+type PushCheck struct {
+	objects *evaluation.History
+	ledger  chain.Ledger
+	policy  *policy.Policy
+	user    policy.User
+	updates map[string]*refUpdate
+	// denial is the most severe one so far, and refusal its explanation.
+	denial  *policy.Denial
+	refusal *api.Refusal
+}
+
+// refUpdate is a command and the statuses that count for it.
+type refUpdate struct {
+	gitproto.Command
+	revision oid.ID
+	statuses []policy.Status
+}
+
+// NewPushCheck returns nil if the repository has no rules.
+func NewPushCheck(objects *evaluation.History, ledger chain.Ledger) *PushCheck {
+	rules := objects.GetPolicy()
+	if rules == nil {
+		return nil
+	}
+	return &PushCheck{objects: objects, ledger: ledger, policy: rules, user: getCaller(objects.Session), updates: map[string]*refUpdate{}}
+}
+
+// CheckCommand refuses a command that the caller may not make. It precedes the chain rule, whose remedies would be in vain.
+// revision is the tip that the client sent, which differs from command.New if the server has merged or copied it.
+func (c *PushCheck) CheckCommand(command gitproto.Command, revision oid.ID) (err error) {
+	if isExemptRef(command.Ref) {
+		return nil
+	}
+	update := &refUpdate{Command: command}
+	c.updates[command.Ref] = update
+	if c.policy.HasStatusRules && !command.New.IsZero() {
+		if update.revision, _, err = c.objects.Git.PeelTag(revision); err != nil {
+			return err
+		}
+		update.statuses = readStatuses(c.objects.Session, update.revision)
+	}
+	action, err := c.classifyCommand(command)
+	if err != nil {
+		return err
+	}
+	if err := c.decide(update, policy.Request{Action: action}); err != nil || command.Old.IsZero() || command.New.IsZero() {
+		return err
+	}
+	// A branch that only a provisional push has created has no record. CheckPlan has its scope.
+	if branch, exists := c.objects.Keys.Branch(command.Ref).Get(c.objects.Reader); exists {
+		return c.checkChanges(update, branch.Scope)
+	}
+	return nil
+}
+
+// CheckPlan follows CheckCommand of every command. It checks what needs the scopes and the links
+// of plan, and only then refuses for a status, so that nobody waits for a push that would fail anyway.
+func (c *PushCheck) CheckPlan(plan *chain.Plan) error {
+	for _, branch := range plan.Branches {
+		update := c.updates[refname.GetBranchRef(branch.Branch)]
+		if update == nil || update.New.IsZero() {
+			continue
+		}
+		if _, exists := c.objects.Keys.Branch(update.Ref).Get(c.objects.Reader); !exists || update.Old.IsZero() {
+			if err := c.checkChanges(update, branch.Scope); err != nil {
+				return err
+			}
+		}
+	}
+	// An edit and its revert leave the tip's file unchanged, but give the file a new head.
+	for _, file := range plan.Files {
+		for _, link := range file.Links {
+			if update := c.updates[refname.GetBranchRef(link.Branch)]; update != nil && !link.IsBase() {
+				if err := c.decide(update, policy.Request{Action: policy.ActionChange, Path: file.Record.Path}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if c.refusal != nil {
+		return c.refusal
+	}
+	return nil
+}
+
+// isExemptRef reports a ref that only its author sees, or in which the server keeps a provisional push.
+func isExemptRef(name string) bool {
+	return refname.IsPrivate(name) || strings.HasPrefix(name, refname.DivergedPrefix) || strings.HasPrefix(name, refname.ReplayedPrefix)
+}
+
+func (c *PushCheck) classifyCommand(command gitproto.Command) (api.RefAction, error) {
+	switch {
+	case command.Old.IsZero():
+		return api.RefActionCreate, nil
+	case command.New.IsZero():
+		return api.RefActionDelete, nil
+	case strings.HasPrefix(command.Ref, refname.TagPrefix):
+		return api.RefActionForce, nil
+	}
+	isFastForward, err := ancestry.IsCommitAncestor(c.objects, command.Old, command.New)
+	if isFastForward {
+		return api.RefActionPush, err
+	}
+	return api.RefActionForce, err
+}
+
+// decide returns the refusal of a denied user, and keeps that of a status for CheckPlan.
+func (c *PushCheck) decide(update *refUpdate, request policy.Request) error {
+	request = c.completeRequest(update, request)
+	denial := c.policy.Decide(request)
+	if policy.SelectDenial(c.denial, denial) == c.denial {
+		return nil
+	}
+	c.denial, c.refusal = denial, denial.Explain(request, update.revision)
+	if denial.Context == "" {
+		return c.refusal
+	}
+	return nil
+}
+
+func (c *PushCheck) completeRequest(update *refUpdate, request policy.Request) policy.Request {
+	request.User, request.Ref, request.Statuses = c.user, update.Ref, update.statuses
+	return request
+}
+
+// checkChanges decides each file that update changes on a branch of the scope scopeName.
+func (c *PushCheck) checkChanges(update *refUpdate, scopeName string) error {
+	if !c.policy.LimitsPaths(c.user, update.Ref) {
+		return nil
+	}
+	trunk, trunkTip, err := c.findTrunk(scopeName)
+	if err != nil {
+		return err
+	}
+	decideChange := func(path string) error {
+		return c.decide(update, policy.Request{Action: policy.ActionChange, Path: path})
+	}
+	if trunk == update.Ref && !update.Old.IsZero() {
+		return c.visitChanges(update.Old, update.New, decideChange)
+	}
+	if update.Old.IsZero() {
+		return c.visitOwnChanges(update.New, trunkTip, decideChange)
+	}
+	// Only denied paths are kept, so a merge of a large trunk takes no memory for its other files.
+	isOwnChange := map[string]bool{}
+	var deniedPaths []string
+	err = c.visitChanges(update.Old, update.New, func(path string) error {
+		if c.policy.Decide(c.completeRequest(update, policy.Request{Action: policy.ActionChange, Path: path})) != nil {
+			deniedPaths, isOwnChange[path] = append(deniedPaths, path), false
+		}
+		return nil
+	})
+	if err != nil || len(deniedPaths) == 0 {
+		return err
+	}
+	markOwnChange := func(path string) error {
+		if _, isDenied := isOwnChange[path]; isDenied {
+			isOwnChange[path] = true
+		}
+		return nil
+	}
+	if err := cmp.Or(c.visitOwnChanges(update.Old, trunkTip, markOwnChange), c.visitOwnChanges(update.New, trunkTip, markOwnChange)); err != nil {
+		return err
+	}
+	for _, path := range deniedPaths {
+		request := policy.Request{Action: policy.ActionChange, Path: path}
+		if !isOwnChange[path] { // The branch has a version of the trunk both before and after the update.
+			request.SourceRef = trunk
+		}
+		if err := c.decide(update, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findTrunk returns the trunk of the scope scopeName. For a scope that the push creates, it returns that of the default scope.
+func (c *PushCheck) findTrunk(scopeName string) (refName string, tip oid.ID, _ error) {
+	for _, name := range []string{scopeName, chain.DefaultScope} {
+		if scope, exists, err := c.ledger.GetScope(name); exists || err != nil {
+			return refname.GetBranchRef(scope.Trunk), scope.TrunkTip, err
+		}
+	}
+	return "", oid.Zero, nil
+}
+
+// visitOwnChanges visits the files in which tip differs from every one of its merge bases with trunkTip.
+func (c *PushCheck) visitOwnChanges(tip, trunkTip oid.ID, visit func(path string) error) (err error) {
+	var bases []oid.ID
+	if !trunkTip.IsZero() {
+		if bases, err = c.objects.FindMergeBases(tip, trunkTip); err != nil {
+			return err
+		}
+	}
+	if len(bases) <= 1 {
+		return c.visitChanges(cmp.Or(bases...), tip, visit)
+	}
+	differenceCounts := map[string]int{}
+	for _, base := range bases {
+		err = cmp.Or(err, c.visitChanges(base, tip, func(path string) error {
+			if differenceCounts[path]++; differenceCounts[path] == len(bases) {
+				return visit(path)
+			}
+			return nil
+		}))
+	}
+	return err
+}
+
+// visitChanges includes submodules and changes of mode, which History.Diff omits.
+func (c *PushCheck) visitChanges(oldCommit, newCommit oid.ID, visit func(path string) error) error {
+	if err := c.objects.EnsureObjects(oldCommit); err != nil {
+		return err
+	}
+	return c.objects.Git.DiffCommits(c.objects.Context, oldCommit, newCommit, func(change gitstore.Change) error { return visit(change.Path) })
+}
