@@ -32,6 +32,9 @@ func (c *Client) PostGit(
 	request.Header.Set("Git-Protocol", "version=2")
 	request.SetBasicAuth(c.config.User, c.config.Token)
 	isWrite := service == "git-receive-pack"
+	if isWrite {
+		request.Header.Set(api.RemediesHeader, "true")
+	}
 	return c.sendOnce(replicaURL, request, isWrite, 0, func(response *http.Response) error {
 		defer func() { _ = response.Body.Close() }()
 		if err := consume(timedReader{response.Body, idleTimer}); err != nil {

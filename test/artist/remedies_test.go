@@ -29,6 +29,11 @@ func TestRemediesInJSONRunWithoutAShell(t *testing.T) {
 	bob.WriteFile(path, "v3")
 	runFirstRemedy("local_edits", "unlock", path)
 	studio.expectPushed("main", path, "v3")
+
+	bob.CommitFile(path, "v4")
+	require.NotContains(t, bob.expectRefusal(exitRefused, "submit"), api.RemediesPrefix)
+	runFirstRemedy(api.CodeNoLock, "submit")
+	studio.expectLocks(path + ":bob")
 }
 
 func TestGitShowsTheHelpOfItsSubcommand(t *testing.T) {

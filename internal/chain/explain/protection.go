@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -45,26 +44,25 @@ func refuseTrunkDeletion(violation chain.Violation) *api.Refusal {
 }
 
 func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
-	lines := []string{fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.",
-		violation.Branch, strings.Join(violation.ScopeChoices, " or "))}
+	summary := fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.", violation.Branch, strings.Join(violation.ScopeChoices, " or "))
 	if violation.Scope != "" {
-		lines[0] += " " + describeBoundName(violation)
+		summary += " " + describeBoundName(violation)
 	}
+	var remedies advice.Message
 	if violation.OtherBranch != "" {
-		lines[0] += fmt.Sprintf(" It shares new commits with %s. Push one of them first, then repeat this push.", violation.OtherBranch)
+		summary += fmt.Sprintf(" It shares new commits with %s. Push one of them first, then repeat this push.", violation.OtherBranch)
 		for index, branch := range []string{violation.OtherBranch, violation.Branch} {
-			lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -u origin %s", violation.ScopeChoices[index], shellescape.Quote(branch)))
+			remedies = append(remedies, advice.NewRemedy("If it will land in "+violation.ScopeChoices[index], advice.Run("git push -u origin", branch)))
 		}
-		return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines)
+		return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, summary, remedies)
 	}
 	for _, scope := range violation.ScopeChoices[:min(len(violation.ScopeChoices), maxNamedItems)] {
 		// The branch is first created without the user's commits, whose edits cannot be locked before it has a scope.
-		lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -o %s origin %s && git push -u origin %s",
-			scope, shellescape.Quote("scope="+scope),
-			shellescape.Quote(violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
-			shellescape.Quote(violation.Branch)))
+		remedies = append(remedies, advice.NewRemedy("If it will land in "+scope,
+			advice.Run("git push -o", "scope="+scope, "origin", violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
+			advice.Run("git push -u origin", violation.Branch)))
 	}
-	return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines)
+	return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, summary, remedies)
 }
 
 // RefuseTagChange refuses a writer's push that moves or deletes a tag.

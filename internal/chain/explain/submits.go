@@ -3,29 +3,22 @@ package explain
 import (
 	"fmt"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 )
 
-// FormatUpdateCommand returns the command that brings in the new work of branch. needsMerge reports that a rebase would lose or repeat a change.
-func FormatUpdateCommand(branch string, needsMerge bool) string {
+// BuildUpdateCommand returns the command that brings in the new work of branch. needsMerge reports that a rebase would lose or repeat a change.
+func BuildUpdateCommand(branch string, needsMerge bool) advice.Script {
 	if needsMerge {
-		return "git causal merge " + shellescape.Quote(branch)
+		return advice.Run("git causal merge", branch)
 	}
-	return "git pull --rebase origin " + shellescape.Quote(branch)
-}
-
-// FormatRebaseCommand returns the command that rebases every commit after baseRevision onto branch.
-func FormatRebaseCommand(branch, baseRevision string) string {
-	return fmt.Sprintf("git fetch origin %s && git rebase --onto %s %.12s",
-		shellescape.Quote(branch), shellescape.Quote("origin/"+branch), baseRevision)
+	return advice.Run("git pull --rebase origin", branch)
 }
 
 // RefuseSubmitMerge refuses a submit that cannot be merged into branch for another cause than an overlap.
-func RefuseSubmitMerge(cause error, branch, updateCommand string) *api.Refusal {
-	return api.Refusef(api.CodeRefMoved, "The submit cannot be merged into %s: %v.\nBring in the new work, then submit again:  %s",
-		branch, cause, updateCommand)
+func RefuseSubmitMerge(cause error, branch string, updateCommand advice.Script) *api.Refusal {
+	return advice.Refuse(api.CodeRefMoved, fmt.Sprintf("The submit cannot be merged into %s: %v.", branch, cause),
+		advice.NewRemedy("Bring in the new work, then submit again", updateCommand))
 }
 
 // RefuseUnconfirmedCommit refuses a submit at a replica without a majority, whose tip has revision through another user's push.
@@ -37,11 +30,13 @@ func RefuseUnconfirmedCommit(revision, branch string) error {
 
 // RefuseUnauthorizedCommit refuses a push that would land revision, a commit of diverged or its copy. The pusher's own commits follow baseRevision.
 func RefuseUnauthorizedCommit(diverged api.DivergedRef, revision, branch, baseRevision string, omittedAncestors []string) error {
-	warning := ""
+	refusal := advice.Refuse(api.CodeForbidden,
+		fmt.Sprintf("This push includes commit %.12s, which %s "+unauthorizedCauseSuffix, revision, diverged.Author),
+		"To allow it, an admin deletes "+diverged.Ref+".",
+		advice.NewRemedy("To omit it, run this and submit again",
+			advice.Run("git fetch origin", branch), advice.Run("git rebase --onto", "origin/"+branch, fmt.Sprintf("%.12s", baseRevision))))
 	if len(omittedAncestors) > 0 {
-		warning = "\nThat also omits these earlier commits. Restore yours with git cherry-pick: " + FormatList(omittedAncestors)
+		advice.Append(refusal, "That also omits these earlier commits. Restore yours with git cherry-pick: "+FormatList(omittedAncestors))
 	}
-	return api.Refusef(api.CodeForbidden, "This push includes commit %.12s, which %s "+unauthorizedCauseSuffix+"\n"+
-		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s%s",
-		revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
+	return refusal
 }

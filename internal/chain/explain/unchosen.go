@@ -3,9 +3,8 @@ package explain
 import (
 	"fmt"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
 )
 
@@ -16,16 +15,16 @@ func DescribeUnchosenEdit(path, trunk string, link *api.Link) string {
 
 // refuseUnchosenEdit explains chain.CauseUnchosen.
 func refuseUnchosenEdit(violation chain.Violation, link *api.Link) *api.Refusal {
-	omitAdvice := "If you did not mean to land it, take it out of your commits:  git causal rescue " + quotePath(violation.Path)
+	omitAdvice := advice.NewRemedy("If you did not mean to land it, take it out of your commits", advice.Run("git causal rescue", violation.Path))
 	if violation.IsSynced {
-		omitAdvice = "If you only took it with lock --sync, push your own commits without it:  git causal submit"
+		omitAdvice = advice.NewRemedy("If you only took it with lock --sync, push your own commits without it", advice.Run("git causal submit"))
 	}
 	refPrefix := api.BranchRefPrefix
 	if violation.IsSubmit {
 		refPrefix = api.SubmitRefPrefix
 	}
-	landAdvice := "Or land it on purpose, which cannot be retracted:  git push -o " + api.PushOptionLand + " origin " +
-		shellescape.Quote(violation.Commit.String()+":"+refPrefix+violation.Branch)
+	var landAdvice any = advice.NewRemedy("Or land it on purpose, which cannot be retracted",
+		advice.Run("git push -o", api.PushOptionLand, "origin", violation.Commit.String()+":"+refPrefix+violation.Branch))
 	if violation.IsOverwrite {
 		// Without the user's own option that command would be refused, and no advice is an overwriting push.
 		landAdvice = "Or land it on purpose, which cannot be retracted: add -o " + api.PushOptionLand + " to your push."

@@ -244,10 +244,10 @@ func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
 }
 
 // RefuseOverlap refuses a submit that changes a file which also changed on the branch.
-func RefuseOverlap(path, branch, updateCommand string) *api.Refusal {
+func RefuseOverlap(path, branch string, updateCommand advice.Script) *api.Refusal {
 	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
 		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
-		"Bring in that change, then submit again:  "+updateCommand)
+		advice.NewRemedy("Bring in that change, then submit again", updateCommand))
 }
 
 // DescribeRetractor returns "retracted by USER", or "retracted" for an empty user.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"encoding/json"
 	"io"
 	"strings"
 	"sync"
@@ -58,6 +59,11 @@ func (h *Handler) answerPush(call *exchange, run pushFunc) error {
 	}
 	report := buildReport(request.Commands, messages, refusal)
 	report.Messages = call.renderMessages(report.Messages)
+	if refusal != nil && call.request.Header.Get(api.RemediesHeader) != "" {
+		// The line is sent even without remedies, so that no line with a user's text is the last one.
+		remedies, _ := json.Marshal(refusal.Remedies) // Strings always encode.
+		report.Messages = append(report.Messages, api.RemediesPrefix+string(remedies))
+	}
 	_, err = call.Write(request.AppendReport(nil, report))
 	return err
 }

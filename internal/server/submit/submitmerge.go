@@ -113,9 +113,9 @@ func (u *submit) explainMergeError(objects *evaluation.History, rules chain.Rule
 		!slices.ContainsFunc(slices.Collect(maps.Values(landing.changeCounts)), func(count int) bool { return count > 1 })
 	branch := state.GetBranchName(u.refName)
 	if isOverlap {
-		return explain.RefuseOverlap(overlap.Path, branch, explain.FormatUpdateCommand(branch, !canRebase))
+		return explain.RefuseOverlap(overlap.Path, branch, explain.BuildUpdateCommand(branch, !canRebase))
 	}
-	return explain.RefuseSubmitMerge(cause, branch, explain.FormatUpdateCommand(branch, !canRebase))
+	return explain.RefuseSubmitMerge(cause, branch, explain.BuildUpdateCommand(branch, !canRebase))
 }
 
 // refuseCopiedCommits returns the refusal that any merge of tip and u.tip gets from RefuseCopiedOriginals, which no merge in the clone cures.

@@ -189,7 +189,8 @@ func parseRefusedPush(result gittransfer.PushResult) *api.Refusal {
 	if !hasCode {
 		return advice.Refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", commandline.SubmitOptions{}.NewRetryRemedy())
 	}
-	refusal := advice.Refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+	message, remedies := api.CutRemedies(result.Messages)
+	refusal := &api.Refusal{Code: api.Code(code), Message: cmp.Or(message, text), Remedies: remedies}
 	refusal.RetryAfterSeconds = api.ParseRetryAfterSeconds(text)
 	return refusal
 }

@@ -155,6 +155,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 // named remoteName at one replica, already authenticated.
 func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, credentials Credentials) gitcli.Runner {
 	git = git.WithBasicAuthorization(replicaURL+"/", credentials.User, credentials.Token).WithHeader(api.OwnCredentialsHeader, "true")
+	git = git.WithHeader(api.RemediesHeader, "true")
 	// Git has no timeout by default. A replica that works sends keepalives above this limit in bytes per second.
 	git = git.WithSetting("http.lowSpeedLimit", "1").WithSetting("http.lowSpeedTime", "60")
 	if r.config.Get("remote."+remoteName+".vcs") == HelperName {
