@@ -10,13 +10,16 @@ A graphical tool could not offer a command without parsing the message.
 | Facts first, then all remedies. Not built | A refusal of several files has each file's remedies under it, and some facts explain the remedy above them |
 | **A message is a list of parts, each a fact or a remedy** | Keeps every message's order. `api.Refusal` has the complete text, which Git and Git LFS need, and `Remedies` beside it |
 
-`advice.Script` is a list of argument lists. It has one text form, in POSIX syntax. `shell` still translates that text for Windows, because a
-refused push reaches the client only as text; a property test shows that the translation keeps every argument.
+`advice.Script` is a list of argument lists. It has one text form, in POSIX syntax. `shell` still translates that text for Windows, because the
+server does the same for stock Git; a property test shows that the translation keeps every argument.
 
 **What failed.** The parts are `any`, so that a string needs no wrapper. That cost two bugs that the compiler could not see: a forwarded
 `[]any` was printed on one line, which an end-to-end test found, and a list wrapped in a message was never empty, which review found.
 
-**Not converted.** Advice that only Git's sideband or a web page shows: diverged pushes, replays, protected refs, unchosen edits and the retract report.
+**A refused push** has only text in Git's protocol. With the header `Causal-Remedies`, the server ends it with one line of JSON, even for no remedies, so
+a line with a user's text is never the last. The existing header of `git causal` could not serve: its earlier releases would print that line.
+
+**Not converted.** The advice about diverged pushes, replays, tags and `--mirror`, and the reports of a retract.
 
 ## `git causal --help`
 
