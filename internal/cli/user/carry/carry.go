@@ -62,8 +62,8 @@ type File struct {
 	IsMergeable bool
 	// IsOnBranch reports an edit that the user's branch already has on the server.
 	IsOnBranch bool
-	// Needs are the carried files that are published whenever this one is.
-	Needs []filekey.Key
+	// Dependencies are the carried files that are published whenever this one is.
+	Dependencies []filekey.Key `json:"Needs"`
 	// LocalBranch is the branch for which the carry was made. Create sets it.
 	LocalBranch string
 }
@@ -190,6 +190,6 @@ func (s Store) readRecord(recordID string) ([]File, error) {
 	if err := api.UnmarshalJSON(encoded, &files); err != nil {
 		return nil, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
 	}
-	addMissingNeeds(files)
+	addMissingDependencies(files)
 	return files, nil
 }

@@ -43,8 +43,8 @@ type History struct {
 	amended []filekey.Key
 	// amendedRevisions has the File.Revision of those that no rebase has given another base.
 	amendedRevisions map[filekey.Key]string
-	// needs has the File.Needs of all carry commits, also for a file that one no longer carries.
-	needs map[filekey.Key][]filekey.Key
+	// dependencies has the File.Dependencies of all carry commits, also for a file that one no longer carries.
+	dependencies map[filekey.Key][]filekey.Key
 }
 
 // ReadHistory returns the history of tip. base is its newest ancestor on a shared branch.
@@ -84,7 +84,7 @@ func (h *History) OmitAccepted(
 func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 	history := &History{
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
-		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
+		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, dependencies: map[filekey.Key][]filekey.Key{},
 		amendedRevisions: map[filekey.Key]string{}, ReplacesEdit: map[filekey.Key]bool{}, IsOverwritten: map[filekey.Key]bool{},
 	}
 	for _, id := range history.commits {
@@ -199,7 +199,7 @@ func (h *History) addCarry(id oid.ID) error {
 	}
 	h.filesByCommit[id] = nil
 	for _, file := range recorded {
-		h.needs[file.GetKey()] = append(h.needs[file.GetKey()], file.Needs...)
+		h.dependencies[file.GetKey()] = append(h.dependencies[file.GetKey()], file.Dependencies...)
 		versions, err := h.store.repo.Trees.LookUpVersions(file.Path, id, commit.Parents[0])
 		if err != nil {
 			return err

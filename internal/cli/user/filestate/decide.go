@@ -12,7 +12,7 @@ import (
 )
 
 // decideReport returns the state of file and its next command. holder is that of file.status.Lock. It does no I/O.
-func decideReport(file AssessedFile, holder lockset.Holder) FileReport {
+func decideReport(file CheckedFile, holder lockset.Holder) FileReport {
 	status := file.status
 	report := FileReport{Path: file.Path, Change: file.Change, Lock: status.Lock, HasStaleCommit: file.hasStaleCommit}
 	if status.IsMergeable {

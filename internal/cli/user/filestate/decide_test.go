@@ -16,7 +16,7 @@ import (
 )
 
 // buildFile parses facts, which are the words of a row of TestDecideReport.
-func buildFile(t *testing.T, facts string) (file AssessedFile, holder lockset.Holder) {
+func buildFile(t *testing.T, facts string) (file CheckedFile, holder lockset.Holder) {
 	file.LocalFile = changeset.LocalFile{Path: "a.umap", Change: changeset.ChangeNone}
 	file.status.Head = &api.Link{Revision: "head"}
 	setters := map[string]func(){

@@ -35,7 +35,7 @@ func NewChecker(repo *gitrepo.Repository, server *connection.Connection, store *
 	return &Checker{repo: repo, server: server, store: store, reporter: reporter}
 }
 
-// State is the standing of a local file in its scope.
+// State says how a local file relates to its lock and head.
 type State string
 
 // Values of State.
@@ -172,8 +172,8 @@ func CheckFiles(
 	return statuses, isStale, nil
 }
 
-// AssessChanges returns the server's assessment of each changed file.
-func (c *Checker) AssessChanges(ctx context.Context) ([]FileReport, error) {
+// CheckChanges returns the server's report on each changed file.
+func (c *Checker) CheckChanges(ctx context.Context) ([]FileReport, error) {
 	files, err := changeset.ScanChanges(ctx, c.repo)
 	if err != nil || len(files) == 0 {
 		return nil, err
@@ -182,11 +182,11 @@ func (c *Checker) AssessChanges(ctx context.Context) ([]FileReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.AssessOnline(ctx, branch, files)
+	return c.CheckOnline(ctx, branch, files)
 }
 
-// AssessOnline reports files against the server's current state. It fails on a stale reply.
-func (c *Checker) AssessOnline(ctx context.Context, branch api.Branch, files changeset.LocalFiles) ([]FileReport, error) {
+// CheckOnline reports files against the server's current state. It fails on a stale reply.
+func (c *Checker) CheckOnline(ctx context.Context, branch api.Branch, files changeset.LocalFiles) ([]FileReport, error) {
 	statuses, isStale, err := CheckFiles(ctx, c.server, c.reporter, branch, connection.GetBaseRevision(c.repo), files.ListPaths())
 	if err := connection.RequireCurrent(isStale, err); err != nil {
 		return nil, err
@@ -197,28 +197,28 @@ func (c *Checker) AssessOnline(ctx context.Context, branch api.Branch, files cha
 			statuses[index].IsBranchBehind, statuses[index].IsGroupBehind = false, false
 		}
 	}
-	return AssessWith(ctx, c.repo, c.server, files, statuses, func(changed []*AssessedFile) error {
-		return c.placeOnline(ctx, branch, changed, files)
+	return CheckWith(ctx, c.repo, c.server, files, statuses, func(changed []*CheckedFile) error {
+		return c.locateOnline(ctx, branch, changed, files)
 	})
 }
 
-// AssessStatuses returns one report per status. files are the local changes.
-func (c *Checker) AssessStatuses(
+// CheckStatuses returns one report per status. files are the local changes.
+func (c *Checker) CheckStatuses(
 	ctx context.Context, scope string, files changeset.LocalFiles, statuses []api.FileStatus,
 ) ([]FileReport, error) {
-	return AssessWith(ctx, c.repo, c.server, files, statuses, func(changed []*AssessedFile) error {
-		return c.placeOnline(ctx, api.Branch{Scope: scope}, changed, files)
+	return CheckWith(ctx, c.repo, c.server, files, statuses, func(changed []*CheckedFile) error {
+		return c.locateOnline(ctx, api.Branch{Scope: scope}, changed, files)
 	})
 }
 
-// AssessWith calls place once, to correct the standings of the changed unmergeable files.
-func AssessWith(
-	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, statuses []api.FileStatus, place func([]*AssessedFile) error,
+// CheckWith calls place once, to correct the editFacts of the changed unmergeable files.
+func CheckWith(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, statuses []api.FileStatus, place func([]*CheckedFile) error,
 ) ([]FileReport, error) {
-	assessed := make([]AssessedFile, len(statuses))
-	var changed []*AssessedFile
+	checked := make([]CheckedFile, len(statuses))
+	var changed []*CheckedFile
 	for index, status := range statuses {
-		file := &assessed[index]
+		file := &checked[index]
 		file.LocalFile = cmp.Or(files[filekey.FromPath(status.Path)], changeset.LocalFile{Path: status.Path, Change: changeset.ChangeNone})
 		file.status = status
 		if file.Change != changeset.ChangeNone {
@@ -236,8 +236,8 @@ func AssessWith(
 	if err := place(changed); err != nil {
 		return nil, err
 	}
-	reports := make([]FileReport, len(assessed))
-	for index, file := range assessed {
+	reports := make([]FileReport, len(checked))
+	for index, file := range checked {
 		reports[index] = decideReport(file, lockset.GetHolder(server, file.status.Lock))
 		reports[index].IsDeleted = isDeleted(repo, file)
 		reportWindowsName(file, &reports[index])
@@ -249,7 +249,7 @@ func AssessWith(
 }
 
 // isDeleted reports a file that the base revision has and that its local change removes.
-func isDeleted(repo *gitrepo.Repository, file AssessedFile) bool {
+func isDeleted(repo *gitrepo.Repository, file CheckedFile) bool {
 	if file.Change == changeset.ChangeUncommitted {
 		return !file.base.IsAbsent() && !repo.IsOnDisk(file.Path)
 	}
@@ -257,7 +257,7 @@ func isDeleted(repo *gitrepo.Repository, file AssessedFile) bool {
 }
 
 // reportWindowsName marks a new file whose name the server refuses.
-func reportWindowsName(file AssessedFile, report *FileReport) {
+func reportWindowsName(file CheckedFile, report *FileReport) {
 	// An uncommitted change of a committed file may be the delete that renames it.
 	isCreated := file.base.IsAbsent() && (file.Change == changeset.ChangeUncommitted) == file.committed.IsAbsent()
 	if file.Change == changeset.ChangeNone || !isCreated || !report.IsSafeToEdit {
@@ -270,7 +270,7 @@ func reportWindowsName(file AssessedFile, report *FileReport) {
 }
 
 // reportUnresolved overrides the report of a file that is unmerged in the index or has new conflict markers.
-func reportUnresolved(ctx context.Context, repo *gitrepo.Repository, file AssessedFile, report *FileReport) error {
+func reportUnresolved(ctx context.Context, repo *gitrepo.Repository, file CheckedFile, report *FileReport) error {
 	hasMarkers := file.Change != changeset.ChangeNone && snapshot.HasWorkingMarkers(repo, file.Path)
 	if !file.IsUnmerged {
 		if !hasMarkers {

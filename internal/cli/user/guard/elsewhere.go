@@ -42,7 +42,7 @@ func (g *Guard) RefuseEditsHeldElsewhere(ctx context.Context, locks []api.Lock, 
 	if err != nil {
 		return false, err
 	}
-	reports, err := g.checker.AssessOnline(ctx, branch, files)
+	reports, err := g.checker.CheckOnline(ctx, branch, files)
 	if errors.Is(err, connection.ErrStale) {
 		return true, nil // A replica without a majority refuses every edit itself.
 	}

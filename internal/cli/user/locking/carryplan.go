@@ -83,7 +83,7 @@ func lookUpCarriedFiles(repo *gitrepo.Repository, plan catchup.Plan) ([]carry.Fi
 			File: versions[0], PreviousID: versions[1].ID,
 			Revision: link.Revision, Author: link.Author, Branch: link.Branch,
 			IsRequested: planned.Reason == api.CarryRequested,
-			IsOnBranch:  !isMissingFromTip[key], Needs: slices.Clone(plan.Referred[key]),
+			IsOnBranch:  !isMissingFromTip[key], Dependencies: slices.Clone(plan.Referred[key]),
 		})
 	}
 	carry.JoinGroups(files, groups)
@@ -114,7 +114,7 @@ func addAttributesFiles(ctx context.Context, repo *gitrepo.Repository, plan catc
 	}
 	for index, file := range files {
 		if key, isNeeded := keysByDirectory[path.Dir(string(file.GetKey()))]; isNeeded {
-			files[index].Needs = append(files[index].Needs, key)
+			files[index].Dependencies = append(files[index].Dependencies, key)
 		}
 	}
 	return files, nil
@@ -161,7 +161,7 @@ func addDirectorySidecars(ctx context.Context, repo *gitrepo.Repository, plan ca
 			}
 			files = append(files, file)
 			for _, index := range indexes {
-				files[index].Needs = append(files[index].Needs, file.GetKey())
+				files[index].Dependencies = append(files[index].Dependencies, file.GetKey())
 			}
 		}
 	}

@@ -129,7 +129,7 @@ func (r *referenceSearch) searchRevision(ctx context.Context, revision oid.ID, f
 	for index, referrer := range referrers {
 		key := filekey.FromPath(referrer.Path)
 		if decided := r.decided[key]; referrer.CanNeedChoice() && decided.Revision == files[index].Link.Revision {
-			r.referred[key], referrers[index].IsComplete = append(r.referred[key], decided.Needs...), true
+			r.referred[key], referrers[index].IsComplete = append(r.referred[key], decided.Dependencies...), true
 		}
 	}
 	decision := branch.Decide(referrers)

@@ -93,7 +93,7 @@ func (l *Locker) explainBehind(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	if conflict := l.RefuseStrandedEdits(ctx, local, job.Behind); api.GetCode(conflict) == refusal.CodeLocalEdits {
+	if conflict := l.RefuseReplacedLocalEdits(ctx, local, job.Behind); api.GetCode(conflict) == refusal.CodeLocalEdits {
 		return conflict
 	}
 	// The server plans for its own tip, which an unpushed branch lacks.

@@ -148,7 +148,7 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	if err := l.RefuseStrandedEdits(ctx, local, job.Behind); err != nil {
+	if err := l.RefuseReplacedLocalEdits(ctx, local, job.Behind); err != nil {
 		return explainBlockedSync(ctx, l.repo, err, job.Options)
 	}
 	var headRevisions []oid.ID
@@ -223,8 +223,8 @@ func (l *Locker) PlanReplacingCarry(
 	return plan, err
 }
 
-// RefuseStrandedEdits refuses if a sync would replace a local edit in the group of a file in behind.
-func (l *Locker) RefuseStrandedEdits(ctx context.Context, local localcarry.LocalCarries, behind []*api.Refusal) error {
+// RefuseReplacedLocalEdits refuses if a sync would replace a local edit in the group of a file in behind.
+func (l *Locker) RefuseReplacedLocalEdits(ctx context.Context, local localcarry.LocalCarries, behind []*api.Refusal) error {
 	changedPaths := catchup.ListEditedPaths(local, behind)
 	if len(changedPaths) == 0 {
 		return nil
@@ -233,7 +233,7 @@ func (l *Locker) RefuseStrandedEdits(ctx context.Context, local localcarry.Local
 	if err := connection.RequireCurrent(isStale, err); err != nil {
 		return err
 	}
-	reports, err := l.checker.AssessStatuses(ctx, local.Branch.Scope, local.Changes, statuses)
+	reports, err := l.checker.CheckStatuses(ctx, local.Branch.Scope, local.Changes, statuses)
 	if err != nil {
 		return err
 	}
@@ -302,7 +302,7 @@ func refuseSupersededVersions(repo *gitrepo.Repository, changes changeset.LocalF
 	return &blocked
 }
 
-// RefuseUnpushableEdits returns nil if no report is of a stranded edit.
+// RefuseUnpushableEdits returns nil if no report is of an edit that cannot land.
 func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) error {
 	var refusals []*api.Refusal
 	for _, report := range reports {

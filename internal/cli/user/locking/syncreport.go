@@ -71,7 +71,7 @@ func (l *Locker) reportKeptVersions(ctx context.Context, job *lockJob) error {
 	job.result.Synced = slices.DeleteFunc(job.result.Synced, kept.HasPath)
 	notice.NotifyInfo(l.reporter, "Your unpushed version of "+refusal.DescribePaths(kept.ListPaths())+" stays in the working copy. It differs from the latest edit.")
 	// The locks are granted, so a failed request only omits the retracts from the notice.
-	reports, _ := l.checker.AssessOnline(ctx, api.Branch{Name: job.request.Branch, Scope: job.carriedScope}, kept)
+	reports, _ := l.checker.CheckOnline(ctx, api.Branch{Name: job.request.Branch, Scope: job.carriedScope}, kept)
 	republished, err := filestate.ListRepublishedFiles(ctx, l.repo, reports)
 	if err != nil || len(republished) == 0 {
 		return err

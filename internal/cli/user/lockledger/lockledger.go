@@ -157,7 +157,7 @@ func (r *Reconciler) Connect(ctx context.Context) (Contact, error) {
 
 // ReportConflicts sends a notice for each local edit that can no longer land.
 func (r *Reconciler) ReportConflicts(ctx context.Context) error {
-	files, err := r.checker.AssessChanges(ctx)
+	files, err := r.checker.CheckChanges(ctx)
 	for _, file := range files {
 		if file.IsUnpushableEdit() {
 			r.reporter.Notify(notice.New(notice.KindConflict, file.Path, advice.GetMessage(file.RefuseUnpushableEdit())))

@@ -397,7 +397,7 @@ func (m *Merger) explainMergeLockRefusal(ctx context.Context, job mergeJob, caus
 	if err != nil {
 		return err
 	}
-	if refusal, isRefusal := errors.AsType[*api.Refusal](m.locker.RefuseStrandedEdits(ctx, local, refusal.ListRefusedFiles(cause))); isRefusal {
+	if refusal, isRefusal := errors.AsType[*api.Refusal](m.locker.RefuseReplacedLocalEdits(ctx, local, refusal.ListRefusedFiles(cause))); isRefusal {
 		return refusal
 	}
 	return cause

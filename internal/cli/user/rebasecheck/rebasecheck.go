@@ -91,7 +91,7 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 		return err
 	}
 	needsLock := pathspec.MatchFiles(job.Plan.ListEditedPaths())
-	reports, err := filestate.NewChecker(repo, server, store, reporter).AssessChanges(ctx)
+	reports, err := filestate.NewChecker(repo, server, store, reporter).CheckChanges(ctx)
 	if err != nil || slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.IsUnpushableEdit() && needsLock(report.Path) }) {
 		return err
 	}

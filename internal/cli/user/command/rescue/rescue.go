@@ -190,7 +190,7 @@ func explainUnfinishedRescue(branch string, err error) error {
 
 func (r *rescuer) selectRescued(ctx context.Context, branch api.Branch, selectors []pathspec.Selector) (_ rescue.Selection, err error) {
 	var clone rescue.Clone
-	if clone.Reports, err = r.checker.AssessChanges(ctx); err != nil {
+	if clone.Reports, err = r.checker.CheckChanges(ctx); err != nil {
 		return rescue.Selection{}, err
 	}
 	if clone.IsUnpushed, err = filestate.FindUnpushedFiles(ctx, r.repo, r.repo.Branch); err != nil {

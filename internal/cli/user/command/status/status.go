@@ -150,7 +150,7 @@ func (i *inspector) getOnlineStatus(ctx context.Context, read state, arguments [
 	if err != nil {
 		return result, err
 	}
-	result.Files, err = i.checker.AssessOnline(ctx, read.branch, files)
+	result.Files, err = i.checker.CheckOnline(ctx, read.branch, files)
 	submission.MarkInseparableCarries(result.Files, refusedPaths)
 	return result, err
 }
@@ -276,8 +276,8 @@ func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalF
 	}
 	statuses, err := filestate.CheckFilesOffline(ctx, i.repo, view, files.ListPaths())
 	if err == nil {
-		result.Files, err = filestate.AssessWith(ctx, i.repo, i.server, files, statuses, func(changed []*filestate.AssessedFile) error {
-			return filestate.PlaceOffline(ctx, i.repo, changed, files)
+		result.Files, err = filestate.CheckWith(ctx, i.repo, i.server, files, statuses, func(changed []*filestate.CheckedFile) error {
+			return filestate.LocateOffline(ctx, i.repo, changed, files)
 		})
 	}
 	return result, err

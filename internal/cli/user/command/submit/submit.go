@@ -361,9 +361,9 @@ func explainOfflineSubmit(err error, options commandline.SubmitOptions) error {
 		"  "+err.Error(), advice.NewRemedy("Once you are connected", options.BuildCommand()))
 }
 
-// assessSubmission is AssessChanges without the unedited carried files that submitted omits.
-func (s *submitter) assessSubmission(ctx context.Context, submitted submission.Submission) ([]filestate.FileReport, error) {
-	reports, err := s.checker.AssessChanges(ctx)
+// checkSubmission is CheckChanges without the unedited carried files that submitted omits.
+func (s *submitter) checkSubmission(ctx context.Context, submitted submission.Submission) ([]filestate.FileReport, error) {
+	reports, err := s.checker.CheckChanges(ctx)
 	return slices.DeleteFunc(reports, func(report filestate.FileReport) bool {
 		return report.Change != changeset.ChangeUncommitted && submitted.IsOmitted(filekey.FromPath(report.Path))
 	}), err
@@ -377,7 +377,7 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 		return err
 	}
 	// The server's text is complete without these facts.
-	reports, _ := s.assessSubmission(ctx, submitted)
+	reports, _ := s.checkSubmission(ctx, submitted)
 	isUnpushed, _ := filestate.FindUnpushedFiles(ctx, s.repo, s.repo.Branch)
 	var paths []string
 	hasUnpushableEdit := false
@@ -409,8 +409,8 @@ func (s *submitter) explainConflict(ctx context.Context, submitted submission.Su
 	if !refusal.IsObstructed(err) {
 		return err
 	}
-	reports, assessError := s.assessSubmission(ctx, submitted)
-	return cmp.Or(assessError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed."), refusal.ExplainError(err))
+	reports, checkError := s.checkSubmission(ctx, submitted)
+	return cmp.Or(checkError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed."), refusal.ExplainError(err))
 }
 
 // followSubmit moves the branch to the revision that it became, with the withheld carries on

@@ -16,18 +16,18 @@ func JoinGroups(files []File, groups []int) {
 			first, firstIndexes[groups[index]] = index, index
 		}
 		// Edges to and from one member keep the record linear in its files.
-		files[index].Needs = append(files[index].Needs, files[first].GetKey())
+		files[index].Dependencies = append(files[index].Dependencies, files[first].GetKey())
 		if isKnown {
-			files[first].Needs = append(files[first].Needs, files[index].GetKey())
+			files[first].Dependencies = append(files[first].Dependencies, files[index].GetKey())
 		}
 	}
 }
 
-// addMissingNeeds upgrades a record from before File.Needs. Any file that came along may serve any other.
-func addMissingNeeds(files []File) {
-	hasNeeds := slices.ContainsFunc(files, func(file File) bool { return len(file.Needs) > 0 })
+// addMissingDependencies upgrades a record from before File.Dependencies. Any file that came along may serve any other.
+func addMissingDependencies(files []File) {
+	hasDependencies := slices.ContainsFunc(files, func(file File) bool { return len(file.Dependencies) > 0 })
 	hasCompanion := slices.ContainsFunc(files, func(file File) bool { return !file.IsRequested || file.IsAbsent() })
-	if !hasNeeds && hasCompanion {
+	if !hasDependencies && hasCompanion {
 		JoinGroups(files, make([]int, len(files)))
 	}
 }
@@ -43,7 +43,7 @@ func (h *History) FindNeeded(isSelected func(filekey.Key) bool) map[filekey.Key]
 	isNeeded := map[filekey.Key]bool{}
 	for ; len(queue) > 0; queue = queue[1:] {
 		if key := queue[0]; !isNeeded[key] {
-			isNeeded[key], queue = true, append(queue, h.needs[key]...)
+			isNeeded[key], queue = true, append(queue, h.dependencies[key]...)
 		}
 	}
 	maps.DeleteFunc(isNeeded, func(key filekey.Key, _ bool) bool { return h.Files[key].Path == "" })

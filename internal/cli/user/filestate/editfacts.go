@@ -15,8 +15,8 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// standing relates the local version of an unmergeable file to its chain.
-type standing struct {
+// editFacts relates the local version of an unmergeable file to its chain.
+type editFacts struct {
 	// HasEdit reports content, now or in an unpushed commit, that is neither pushed nor a carry.
 	isEdited bool
 	// lacksHead reports that the local version neither is nor follows the head.
@@ -29,18 +29,18 @@ type standing struct {
 	refusal *api.Refusal
 }
 
-// AssessedFile is a local file with what the server, or else the view, says about it.
-type AssessedFile struct {
+// CheckedFile is a local file with what the server, or else the view, says about it.
+type CheckedFile struct {
 	changeset.LocalFile
 	status api.FileStatus
-	standing
+	editFacts
 	// base and committed are the file's entries in the base revision and in HEAD.
 	base, committed trees.File
 }
 
-// assumeEdit sets the standing of a change that is an edit on top of the base revision.
-func (f *AssessedFile) assumeEdit() {
-	f.standing = standing{isEdited: f.Change != changeset.ChangeNone, lacksHead: f.status.IsBaseBehind}
+// assumeEdit sets the editFacts of a change that is an edit on top of the base revision.
+func (f *CheckedFile) assumeEdit() {
+	f.editFacts = editFacts{isEdited: f.Change != changeset.ChangeNone, lacksHead: f.status.IsBaseBehind}
 	if f.isEdited && !f.lacksHead {
 		// A change of letter case is no edit.
 		f.isEdited = f.Change == changeset.ChangeUncommitted || !positions.HasSameContent(f.base, f.committed)
@@ -48,10 +48,10 @@ func (f *AssessedFile) assumeEdit() {
 	}
 }
 
-// readUncommitted returns the working files that the assessment of files depends on: those that
+// readUncommitted returns the working files that the report on files depends on: those that
 // lack the head, and if one of them is deleted, all new ones, which may be its destinations.
 func readUncommitted(
-	ctx context.Context, repo *gitrepo.Repository, files []*AssessedFile, changes changeset.LocalFiles,
+	ctx context.Context, repo *gitrepo.Repository, files []*CheckedFile, changes changeset.LocalFiles,
 ) ([]trees.File, error) {
 	selected := changeset.LocalFiles{}
 	for _, file := range files {
@@ -79,7 +79,7 @@ func readUncommitted(
 
 // findInterruptedUpdates returns the paths of the files that are only missing on disk, and were not moved. That is
 // what an interrupted update leaves.
-func findInterruptedUpdates(ctx context.Context, repo *gitrepo.Repository, files []*AssessedFile) (map[string]bool, error) {
+func findInterruptedUpdates(ctx context.Context, repo *gitrepo.Repository, files []*CheckedFile) (map[string]bool, error) {
 	isInterrupted := map[string]bool{}
 	for _, file := range files {
 		if file.IsMissing && file.status.IsBaseBehind && positions.HasSameContent(file.base, file.committed) {
@@ -96,13 +96,13 @@ func findInterruptedUpdates(ctx context.Context, repo *gitrepo.Repository, files
 	return isInterrupted, err
 }
 
-// placeOnline corrects the standings of changed files by the server's check of the unpushed
+// locateOnline corrects the editFacts of changed files by the server's check of the unpushed
 // commits and the working tree. branch.Tip may be empty.
-func (c *Checker) placeOnline(ctx context.Context, branch api.Branch, files []*AssessedFile, changes changeset.LocalFiles) error {
+func (c *Checker) locateOnline(ctx context.Context, branch api.Branch, files []*CheckedFile, changes changeset.LocalFiles) error {
 	const headIndex, workingIndex, tipIndex = 0, 1, 2
 	head := c.repo.Head
 	files = slices.DeleteFunc(
-		files, func(file *AssessedFile) bool { return head == c.repo.BaseRevision && !file.status.IsBaseBehind },
+		files, func(file *CheckedFile) bool { return head == c.repo.BaseRevision && !file.status.IsBaseBehind },
 	)
 	if len(files) == 0 || c.repo.BaseRevision.IsZero() {
 		return nil
@@ -112,7 +112,7 @@ func (c *Checker) placeOnline(ctx context.Context, branch api.Branch, files []*A
 		return err
 	}
 	query := positions.PositionQuery{Scope: branch.Scope, Commits: []oid.ID{head}, RemoteCommit: branch.Tip}
-	query.Paths = sliceutil.MapSlice(files, func(file *AssessedFile) string { return file.Path })
+	query.Paths = sliceutil.MapSlice(files, func(file *CheckedFile) string { return file.Path })
 	query.AddVirtualCommit(working, slices.DeleteFunc([]oid.ID{head, c.repo.GetMergeHead()}, oid.ID.IsZero)...)
 	chains, err := positions.FindPositions(ctx, c.repo, c.server, c.reporter, query)
 	if err != nil {
@@ -140,13 +140,13 @@ func (c *Checker) placeOnline(ctx context.Context, branch api.Branch, files []*A
 		file.applyPosition(position, chain)
 		file.hasStaleCommit = chain.Positions[headIndex].IsEdit && chain.Positions[headIndex].Index < chain.HeadIndex
 		if isInterrupted[file.Path] && file.lacksHead && !file.hasStaleCommit {
-			file.standing = standing{lacksHead: true}
+			file.editFacts = editFacts{lacksHead: true}
 		}
 	}
 	return nil
 }
 
-func (f *AssessedFile) applyPosition(position api.Position, chain api.FilePositions) {
+func (f *CheckedFile) applyPosition(position api.Position, chain api.FilePositions) {
 	isUnhashed := f.Change == changeset.ChangeUncommitted && (!f.status.IsBaseBehind || f.IsUnmerged)
 	f.isEdited, f.lacksHead = position.IsEdit || isUnhashed, position.Index < chain.HeadIndex
 	refusal := chain.Refusal
@@ -164,9 +164,9 @@ func (f *AssessedFile) applyPosition(position api.Position, chain api.FilePositi
 	}
 }
 
-// PlaceOffline is placeOnline without the server. Only the head's own content is known to be a carry.
-func PlaceOffline(ctx context.Context, repo *gitrepo.Repository, files []*AssessedFile, changes changeset.LocalFiles) error {
-	files = slices.DeleteFunc(files, func(file *AssessedFile) bool { return !file.status.IsBaseBehind })
+// LocateOffline is locateOnline without the server. Only the head's own content is known to be a carry.
+func LocateOffline(ctx context.Context, repo *gitrepo.Repository, files []*CheckedFile, changes changeset.LocalFiles) error {
+	files = slices.DeleteFunc(files, func(file *CheckedFile) bool { return !file.status.IsBaseBehind })
 	working, err := readUncommitted(ctx, repo, files, changes)
 	if err != nil {
 		return err
@@ -193,9 +193,9 @@ func PlaceOffline(ctx context.Context, repo *gitrepo.Repository, files []*Assess
 		case err != nil:
 			return err
 		case content == headContent && (hasHead || !content.IsZero()):
-			file.standing = standing{}
+			file.editFacts = editFacts{}
 		case isInterrupted[file.Path]:
-			file.standing = standing{lacksHead: true}
+			file.editFacts = editFacts{lacksHead: true}
 		default:
 			file.lacksHead = !hasHead
 		}
