@@ -181,6 +181,7 @@ func (w sampleWriter) writeObjects(statistics objectsync.Statistics) {
 	w.writeGauge("causal_lfs_is_incomplete", "1 while this replica lacks an LFS object that it failed to fetch.", encodeBool(statistics.IsLFSIncomplete))
 	w.writeGauge("causal_last_backup_timestamp_seconds", "Unix time at which a backup through this replica last completed, or 0.",
 		float64(max(0, statistics.LastBackupAt.Unix())))
+	w.writeGauge("causal_restore_is_pending", "1 while LFS objects depend on the backup that the cluster was restored from.", encodeBool(statistics.IsRestorePending))
 	backlog := statistics.Backlog
 	w.writeGauge("causal_lfs_backlog_objects", "Recorded LFS objects that this replica has yet to fetch.", float64(backlog.ObjectCount))
 	w.writeGauge("causal_lfs_backlog_bytes", "Bytes of those objects.", float64(backlog.ByteCount))

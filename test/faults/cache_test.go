@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -33,13 +34,16 @@ func (in *injector) evictCache(ctx context.Context) (uploadCount int) {
 }
 
 // The fourth replica is a cache that keeps an object for a fraction of a second, while the voters lose their disks.
+// At the end all disks are lost, and the audit runs on a restore that is still copying.
 func TestCacheEvictionAndLostDisks(t *testing.T) {
 	t.Parallel()
 	injectFaults := injectAll([]func(*injector){
 		(*injector).killAll, (*injector).isolateLeader, (*injector).restartWhileCutOff, (*injector).wipeDisk,
 		(*injector).wipeDiskDuringPartition, (*injector).restoreOldDiskDuringPartition,
 	})
-	report := runFaultsOn(t, testcluster.Options{CacheCount: 1, CacheSize: cacheSize}, newOptions(t, false), func(in *injector) {
+	options := newOptions(t, false)
+	options.BackupDirectory = filepath.Join(t.TempDir(), "backup")
+	report := runFaultsOn(t, testcluster.Options{CacheCount: 1, CacheSize: cacheSize}, options, func(in *injector) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		uploadCounts := make(chan int, 1)

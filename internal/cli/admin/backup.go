@@ -125,6 +125,9 @@ func newRestoreCommand() *cobra.Command {
 				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
 			}
 			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
+			if options.DefersLFS {
+				command.PrintErrf("Keep %s mounted and readable by replica %s until that passes: the LFS objects are not copied yet.\n", arguments[0], settings.Name)
+			}
 			if !options.KeepsTokens {
 				command.PrintErrln(suspendedTokensAdvice)
 			}
@@ -135,6 +138,8 @@ func newRestoreCommand() *cobra.Command {
 	addConfigFlag(command, &configPath)
 	command.Flags().StringVar(&options.Snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
 	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "restore without the objects that DIR lacks or has corrupt")
+	command.Flags().BoolVar(&options.DefersLFS, "defer-lfs", false,
+		"let the cluster serve before the LFS objects are copied; this replica reads them from DIR until then")
 	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false,
 		"leave tokens valid; use it only if none was revoked, and nobody lost a right, since the backup")
 	return command

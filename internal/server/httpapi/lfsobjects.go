@@ -176,6 +176,11 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 			results[index].Error = &batchError{http.StatusServiceUnavailable, message}
 			continue
 		}
+		if size == lfssync.UncopiedSize {
+			results[index].Error = &batchError{http.StatusServiceUnavailable,
+				"The cluster is being restored, and the object has not been copied from the backup yet. Download it again later."}
+			continue
+		}
 		if size == lfssync.UnavailableSize {
 			call.markStale(true)
 			results[index].Error = &batchError{http.StatusServiceUnavailable,

@@ -46,8 +46,10 @@ type Config struct {
 
 // Fetcher runs the fetches of one replica. Its methods are safe for concurrent use.
 type Fetcher struct {
-	// FetchedBytes and FetchedCount count the objects that were copied from a peer.
-	FetchedBytes, FetchedCount atomic.Uint64
+	// FetchedBytes counts the objects that were copied from a peer.
+	FetchedBytes atomic.Uint64
+	// CopiedBytes and CopiedCount also count those from a source on this machine.
+	CopiedBytes, CopiedCount atomic.Int64
 
 	local    *lfslocal.Store
 	endpoint *lfspeer.Endpoint
@@ -179,6 +181,16 @@ func (f *Fetcher) storeObject(ctx context.Context, current *fetch) error {
 	if info, err := f.local.GetBlobs().Stat(ctx, repository, object.ID); err == nil && info.Object == object {
 		return nil
 	}
+	if err := f.copyObject(ctx, current); err != nil {
+		return err
+	}
+	f.CopiedBytes.Add(object.Size)
+	f.CopiedCount.Add(1)
+	return nil
+}
+
+func (f *Fetcher) copyObject(ctx context.Context, current *fetch) error {
+	repository, object := current.key.Repository, current.object
 	if len(current.copies) == 0 {
 		return f.local.RestoreLocalCopy(ctx, repository, object.ID)
 	}
@@ -200,7 +212,6 @@ func (f *Fetcher) storeObject(ctx context.Context, current *fetch) error {
 		}
 		if err == nil {
 			f.FetchedBytes.Add(uint64(object.Size))
-			f.FetchedCount.Add(1)
 			return nil
 		}
 		failures = errors.Join(failures, err)

@@ -190,12 +190,20 @@ func (s *Store) RestoreLocalCopy(ctx context.Context, repository string, id blob
 	if err := s.restoreFromTrash(ctx, repository, id); !errors.Is(err, ErrNoSource) {
 		return err
 	}
-	return s.CopyFromPreviousStore(ctx, repository, id)
+	if err := s.CopyFromPreviousStore(ctx, repository, id); !errors.Is(err, ErrNoSource) {
+		return err
+	}
+	return s.copyFromBackup(ctx, repository, id)
+}
+
+// objectOpener is the reading part of a blobstore.Store.
+type objectOpener interface {
+	Open(ctx context.Context, namespace string, id blobstore.ID) (io.ReadSeekCloser, int64, error)
 }
 
 // copyIntoStore copies an object of repository from a namespace of source. The error is ErrNoSource if it is
 // absent or corrupt there.
-func (s *Store) copyIntoStore(ctx context.Context, source blobstore.Store, namespace, repository string, id blobstore.ID) error {
+func (s *Store) copyIntoStore(ctx context.Context, source objectOpener, namespace, repository string, id blobstore.ID) error {
 	content, size, err := source.Open(ctx, namespace, id)
 	if err == nil {
 		defer content.Close()

@@ -1,6 +1,7 @@
 package lfssync
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -14,8 +15,27 @@ import (
 // recordRecoveredLFS makes those of objects that are awaited durable, and gives them their records.
 func (c *Confirmer) recordRecoveredLFS(ctx context.Context, repository string, objects ...blobstore.Object) error {
 	awaited, err := c.records.SelectAwaitedLFS(repository, objects...)
-	if err != nil || len(awaited) == 0 {
+	if err != nil {
 		return err
+	}
+	return c.writeRecords(ctx, repository, awaited)
+}
+
+// recordUpload is recordRecoveredLFS that also renews the record of a restoring object. The backup may lack that object,
+// and only a renewed record makes a replica that has lost its disk copy it before it votes.
+func (c *Confirmer) recordUpload(ctx context.Context, repository string, object blobstore.Object) error {
+	objects := []blobstore.Object{object}
+	isRestoring, err := c.records.FindRestoring(repository, objects)
+	if err != nil || !isRestoring[0] {
+		return cmp.Or(err, c.recordRecoveredLFS(ctx, repository, object))
+	}
+	return c.writeRecords(ctx, repository, objects)
+}
+
+// writeRecords makes objects durable, and records them.
+func (c *Confirmer) writeRecords(ctx context.Context, repository string, objects []blobstore.Object) error {
+	if len(objects) == 0 {
+		return nil
 	}
 	if !c.peers.GetStatus().HasQuorum {
 		return peerset.ErrQuorumLost
@@ -26,11 +46,11 @@ func (c *Confirmer) recordRecoveredLFS(ctx context.Context, repository string, o
 	}
 	keys := state.RepositoryKeys(repository)
 	_, err = database.Update(ctx, func(txn *state.Txn) error {
-		missing, err := c.ConfirmLFS(ctx, repository, keys.GCEpoch().GetVersion(txn), awaited)
+		missing, err := c.ConfirmLFS(ctx, repository, keys.GCEpoch().GetVersion(txn), objects)
 		if len(missing) > 0 {
 			return fmt.Errorf("%w: LFS object %s has left its store", peerset.ErrUnavailable, missing[0].ID)
 		}
-		for _, object := range awaited {
+		for _, object := range objects {
 			keys.LFSObject(object.ID).Put(txn, state.LFSObject{OID: object.ID, Size: object.Size})
 			keys.AwaitedLFSObject(object.ID).Delete(txn)
 		}

@@ -139,7 +139,7 @@ func (c *Confirmer) ListUnconfirmedLFS(
 	repository string, gcEpoch uint64, objects []blobstore.Object,
 ) ([]blobstore.Object, error) {
 	current := c.peers.GetCluster()
-	return c.records.ListUnrecordedLFS(repository, lfsrecord.SelectByIndex(objects, func(index int) bool {
+	return c.records.ListUnprovenLFS(repository, lfsrecord.SelectByIndex(objects, func(index int) bool {
 		return !c.isConfirmed(current, repository, gcEpoch, objects[index])
 	}))
 }
@@ -151,7 +151,7 @@ func (c *Confirmer) confirmBatch(ctx context.Context, repository string, gcEpoch
 	isDurable := func(copies []lfslocal.Copy) bool { return c.stores.IsDurable(current, copies) }
 	for _, shouldFetch := range []bool{false, true} {
 		request := FindLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch}
-		search, err := c.locator.LocateLFS(ctx, request, isDurable)
+		search, err := c.locator.locateOrRestore(ctx, request, isDurable)
 		if err != nil {
 			return nil, err
 		}

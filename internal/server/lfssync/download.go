@@ -30,10 +30,12 @@ const (
 	LostSize = -2
 	// UnavailableSize is that of an object that a replica without a majority cannot reach, and that the majority may have.
 	UnavailableSize = -3
+	// UncopiedSize is that of an object that a pending restore cannot copy from the backup now.
+	UncopiedSize = -4
 )
 
 // StatLFS answers a download batch from the records, then from the stores. A
-// size is -1 if the object has no record and no replica has it, or LostSize or UnavailableSize.
+// size is -1 if the object has no record and no replica has it, or one of the sizes above.
 func (d *Downloader) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
 	objects := make([]blobstore.Object, len(ids))
 	for index, id := range ids {
@@ -66,10 +68,10 @@ func (d *Downloader) StatLFS(ctx context.Context, repository string, ids []blobs
 			copies = copies[1:]
 		}
 	}
-	isLost := d.findLostLFS(ctx, repository, lfsrecord.SelectByIndex(objects, func(index int) bool { return objects[index].Size != lfsrecord.UnknownSize }))
+	unofferedSizes := d.findLostLFS(ctx, repository, lfsrecord.SelectByIndex(objects, func(index int) bool { return objects[index].Size != lfsrecord.UnknownSize }))
 	for index, id := range ids {
-		if isLost[id] {
-			sizes[index] = LostSize
+		if size, isUnoffered := unofferedSizes[id]; isUnoffered {
+			sizes[index] = size
 		}
 	}
 	return sizes, nil
@@ -100,31 +102,31 @@ func (d *Downloader) statReachableLFS(ctx context.Context, repository string, ob
 	return sizes
 }
 
-// findLostLFS returns those of recorded that every member reports as absent, since "git lfs prune" takes a
-// download action for proof of a copy. After a failed search it returns none, and the download reports the cause.
-func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorded []blobstore.Object) map[blobstore.ID]bool {
-	if !d.peers.GetStatus().HasQuorum {
-		return nil
-	}
-	sizes, err := d.local.StatLocalLFS(ctx, repository, recorded)
-	if err != nil {
-		return nil
-	}
+// findLostLFS returns LostSize for those of recorded that every member reports as absent, since "git lfs prune" takes a
+// download action for proof of a copy. After a failed search the download reports the cause, except that a restoring
+// object has UncopiedSize: no store may ever have verified it.
+func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorded []blobstore.Object) map[blobstore.ID]int64 {
+	// If the local store is down, its objects count as absent, and this replica as silent.
+	sizes, _ := d.local.StatLocalLFS(ctx, repository, recorded)
 	absent := lfsrecord.SelectByIndex(recorded, func(index int) bool {
 		return sizes[index] == lfsrecord.UnknownSize && !d.fetcher.IsRunning(lfsrecord.Key{Repository: repository, ID: recorded[index].ID})
 	})
 	if len(absent) == 0 {
 		return nil
 	}
+	isRestoring, _ := d.records.FindRestoring(repository, absent) // The download reports a state that fails.
 	search, err := d.locator.locateAnyCopy(ctx, repository, absent)
-	if err != nil || len(search.SilentNames) > 0 {
-		return nil
-	}
-	isLost := map[blobstore.ID]bool{}
+	isConclusive, unofferedSizes := err == nil && len(search.SilentNames) == 0, map[blobstore.ID]int64{}
 	for index, object := range absent {
-		isLost[object.ID] = !hasAnyCopy(search.Copies[index]) && d.local.RestoreLocalCopy(ctx, repository, object.ID) != nil
+		switch {
+		case hasAnyCopy(search.Copies[index]):
+		case isConclusive && d.local.RestoreLocalCopy(ctx, repository, object.ID) != nil:
+			unofferedSizes[object.ID] = LostSize
+		case !isConclusive && isRestoring[index]:
+			unofferedSizes[object.ID] = UncopiedSize
+		}
 	}
-	return isLost
+	return unofferedSizes
 }
 
 // ErrNoLFSCopy accompanies ErrUnavailable if every member answered, and none has a referenced object.

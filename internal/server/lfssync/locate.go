@@ -33,6 +33,7 @@ type Locator struct {
 	blobs    blobstore.Store
 	local    *lfslocal.Store
 	stores   *lfslocal.Registry
+	records  *lfsrecord.Reader
 	repairer *Repairer
 	peers    *peerset.Set
 	jobs     *background.Runner
@@ -163,7 +164,7 @@ func (l *Locator) RefreshStoreIDs(ctx context.Context) error {
 	return nil
 }
 
-// locateAnyCopy is LocateLFS that ends at one copy of each object. Concurrent calls for the same objects, as when many
+// locateAnyCopy is locateOrRestore that ends at one copy of each object. Concurrent calls for the same objects, as when many
 // machines fetch one commit, share a search. The result must not be changed.
 func (l *Locator) locateAnyCopy(ctx context.Context, repository string, objects []blobstore.Object) (lfsSearch, error) {
 	request, key := FindLFSRequest{Repository: repository, Objects: objects}, []byte(repository+"/")
@@ -174,7 +175,7 @@ func (l *Locator) locateAnyCopy(ctx context.Context, repository string, objects 
 	results := l.sharedSearches.DoChan(string(key), func() (search any, err error) {
 		isOwn.Store(true)
 		err = panics.Catch(func() (err error) {
-			search, err = l.LocateLFS(l.jobs.GetContext(), request, hasAnyCopy)
+			search, err = l.locateOrRestore(l.jobs.GetContext(), request, hasAnyCopy)
 			return err
 		})
 		return search, err
@@ -184,5 +185,5 @@ func (l *Locator) locateAnyCopy(ctx context.Context, repository string, objects 
 	if search, _ := result.Val.(lfsSearch); ok && len(search.Copies) == len(objects) && (isOwn.Load() || search.holdsForAll(hasAnyCopy)) {
 		return search, result.Err
 	}
-	return l.LocateLFS(ctx, request, hasAnyCopy)
+	return l.locateOrRestore(ctx, request, hasAnyCopy)
 }

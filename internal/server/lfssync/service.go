@@ -89,7 +89,7 @@ func New(config Config) *Service {
 		State: config.State, Git: config.Git, Local: local, Stores: stores, Peers: peers, Network: config.Network, Logger: logger,
 		Codec: codec, MaxPartialSize: config.UploadQuota,
 	})
-	locator := &Locator{name: name, blobs: blobs, local: local, stores: stores, repairer: repairer, peers: peers, jobs: jobs, logger: logger}
+	locator := &Locator{name: name, blobs: blobs, local: local, stores: stores, records: records, repairer: repairer, peers: peers, jobs: jobs, logger: logger}
 	fetcher := lfsfetch.New(lfsfetch.Config{Local: local, Endpoint: endpoint, Peers: peers, Jobs: jobs, Logger: logger})
 	*repairer = Repairer{local: local, fetcher: fetcher, locator: locator, jobs: jobs, logger: logger, sweeps: background.NewSignal()}
 	sweeper := &Sweeper{
@@ -108,6 +108,7 @@ func New(config Config) *Service {
 		lateForwardSlots: semaphore.NewWeighted(maxLateForwardCount), groupPutSlots: semaphore.NewWeighted(parallelGroupPutCount),
 	}
 	peer.HandleCall(config.Network, pathFindLFS, locator.handleFindLFS)
+	peer.HandleCall(config.Network, pathRestoreLFS, locator.handleRestoreLFS)
 	peer.HandleCall(config.Network, pathRejoin, confirmer.handleRejoin)
 	config.Network.Handle("PUT "+pathLFSGroup+"{repository}", http.HandlerFunc(uploader.handlePutGroup))
 	return &Service{

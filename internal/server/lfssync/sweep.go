@@ -71,7 +71,7 @@ func (s *Sweeper) GetBacklog() Backlog {
 }
 
 func (s *Sweeper) getFetched() volume {
-	return volume{int64(s.fetcher.FetchedCount.Load()), int64(s.fetcher.FetchedBytes.Load())}
+	return volume{s.fetcher.CopiedCount.Load(), s.fetcher.CopiedBytes.Load()}
 }
 
 func (s *Sweeper) sampleRate(context.Context) error {
@@ -160,11 +160,12 @@ func (s *Sweeper) scanAbsent(ctx context.Context, visit func(repository string, 
 // retry of a sweep with a lost object would walk all trees.
 func (s *Sweeper) surveyBacklog(ctx context.Context) (absent volume, needsOrder bool, _ error) {
 	var located volume
+	hasBackup := s.local.HasBackup()
 	err := s.scanAbsent(ctx, func(repository string, objects []blobstore.Object) error {
 		absent.addObjects(objects...)
 		// Fewer answers only locate fewer objects.
 		search, _ := s.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: objects}, hasAnyCopy)
-		located.addObjects(lfsrecord.SelectByIndex(objects, func(index int) bool { return hasAnyCopy(search.Copies[index]) })...)
+		located.addObjects(lfsrecord.SelectByIndex(objects, func(index int) bool { return hasBackup || hasAnyCopy(search.Copies[index]) })...)
 		if located.needsOrder() {
 			return errStopScan
 		}
@@ -196,7 +197,14 @@ func (s *Sweeper) countBacklog(ctx context.Context) {
 func (s *Sweeper) fetchBacklog(ctx context.Context, needsOrder bool) error {
 	startTime := time.Now()
 	checkRestart := func() error {
-		if len(s.sweeps) > 0 && time.Since(startTime) > minSweepDuration {
+		if time.Since(startTime) < minSweepDuration {
+			return ctx.Err()
+		}
+		// During a restore, the peers gain files of the tips that the earlier passes did not find.
+		if pending, _ := s.tips.records.ReadPendingRestore(); pending.Replica != "" && !s.local.HasBackup() {
+			s.RequestSweep()
+		}
+		if len(s.sweeps) > 0 {
 			return errStopScan
 		}
 		return ctx.Err()
@@ -259,7 +267,7 @@ func (s *Sweeper) fetchTips(ctx context.Context, selectsTrunks bool, priority lf
 	}
 }
 
-// fetchByRisk fetches those of absent that have copies but no majority. It returns the durable ones with their copies.
+// fetchByRisk fetches those of absent that have a source but no majority. It returns the durable ones with their copies.
 func (s *Sweeper) fetchByRisk(
 	ctx context.Context, repository string, absent []blobstore.Object, priority lfsfetch.Priority,
 ) (durable []blobstore.Object, durableCopies [][]lfslocal.Copy) {
@@ -267,12 +275,13 @@ func (s *Sweeper) fetchByRisk(
 	isDurable := func(copies []lfslocal.Copy) bool { return s.stores.IsDurable(current, copies) }
 	// Fewer answers only put more objects at risk.
 	search, _ := s.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: absent}, isDurable)
+	hasBackup := s.local.HasBackup()
 	var atRisk []blobstore.Object
 	var atRiskCopies [][]lfslocal.Copy
 	for index, copies := range search.Copies {
 		if isDurable(copies) {
 			durable, durableCopies = append(durable, absent[index]), append(durableCopies, copies)
-		} else if hasAnyCopy(copies) {
+		} else if hasBackup || hasAnyCopy(copies) {
 			atRisk, atRiskCopies = append(atRisk, absent[index]), append(atRiskCopies, copies)
 		}
 	}

@@ -98,12 +98,15 @@ func (u *Uploader) ListNeededUploads(ctx context.Context, repository string, obj
 			isNeeded[index] = true
 		}
 	}
-	search, err := u.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: remote}, isEnough)
+	search, err := u.locator.locateOrRestore(ctx, FindLFSRequest{Repository: repository, Objects: remote}, isEnough)
+	isConclusive := err == nil
+	isRestoring, err := u.records.FindRestoring(repository, remote)
 	for remoteIndex, index := range remoteIndexes {
-		// If too few voters have answered, a record stands for the copies.
-		isNeeded[index] = !isEnough(search.Copies[remoteIndex]) && (err == nil || recorded[index] != objects[index])
+		// If too few voters have answered, a record stands for the copies, unless it comes from a backup.
+		isProven := recorded[index] == objects[index] && !isRestoring[remoteIndex]
+		isNeeded[index] = !isEnough(search.Copies[remoteIndex]) && (isConclusive || !isProven)
 	}
-	return isNeeded, nil
+	return isNeeded, err
 }
 
 // UploadLFS streams body to the local store and to the other voters at once. It
@@ -115,7 +118,7 @@ func (u *Uploader) UploadLFS(ctx context.Context, repository, user string, objec
 	defer func() {
 		if err == nil {
 			u.UploadedBytes.Add(uint64(object.Size))
-			err = u.confirmer.recordRecoveredLFS(ctx, repository, object)
+			err = u.confirmer.recordUpload(ctx, repository, object)
 		}
 	}()
 	gcEpoch, err := u.records.ReadGCEpoch(repository)

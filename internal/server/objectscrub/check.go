@@ -48,6 +48,10 @@ func (s *Scrubber) CheckObjects(ctx context.Context, repository string, shouldHa
 	if report.CorruptCount, report.FetchedCount, err = s.replicator.CheckGit(ctx, repository, shouldHash); err != nil {
 		report.addProblem("Git objects: %v", err)
 	}
+	if pending, err := s.records.ReadPendingRestore(); err != nil || pending.Replica != "" {
+		report.addProblem("LFS objects were not checked: replica %s is still copying them from the backup", pending.Replica)
+		return report, err
+	}
 	err = s.local.ScanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
 		// What it could not fetch is listed below.
 		if err := s.repairer.FetchLFS(ctx, lfsfetch.PriorityTip, repository, absent); diskspace.IsFull(err) {

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
+	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/objectnotes"
 	"causal.example/causal/internal/server/peerset"
@@ -41,6 +42,10 @@ type majorityGoal struct {
 	lossError error
 	// needsGitRoots makes a Git root that every member lacks a failure.
 	needsGitRoots bool
+	// needsRestoring includes the objects that a pending restore has in its backup.
+	needsRestoring bool
+	// handleLost, unless it is nil, gets the LFS objects that every member lacks.
+	handleLost func(repository string, lost []blobstore.Object) error
 }
 
 func isAnyMember(consensus.MemberStatus) bool { return true }
@@ -89,6 +94,11 @@ func (s *Service) restoreMajority(ctx context.Context, goal majorityGoal) error 
 func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string, goal majorityGoal) error {
 	var unlocatedErr error
 	err := s.LFS.ScanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
+		isRestoring, err := s.LFS.FindRestoring(repository, absent)
+		if err != nil {
+			return err
+		}
+		absent = lfsrecord.SelectByIndex(absent, func(index int) bool { return goal.needsRestoring || !isRestoring[index] })
 		target := s.Peers.GetCluster().SelectVoters(goal.isCounted)
 		isDurable := func(copies []lfslocal.Copy) bool { return s.LFS.IsDurable(target, copies) }
 		// Fewer answers only make more objects needed, and search.SilentNames has the members that gave none.
@@ -108,22 +118,24 @@ func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string
 			unlocatedErr = &peerset.SilentHolderError{Object: "LFS object " + unlocated[0].ID.String(), SilentNames: search.SilentNames}
 		case goal.lossError != nil:
 			unlocatedErr = fmt.Errorf("no replica has LFS object %s: %w", unlocated[0].ID, goal.lossError)
+		case goal.handleLost != nil:
+			err = errors.Join(err, goal.handleLost(repository, unlocated))
 		}
 		return err
 	})
 	return errors.Join(err, unlocatedErr)
 }
 
-// Removal is a planned removal of a member.
+// Removal is a planned removal of a member, or with an empty Name that of the backup of a pending restore.
 type Removal struct {
 	Name string `json:"name"`
 	// SkipsLost gives up the objects that only members that do not answer can have.
 	SkipsLost bool `json:"skips_lost"`
 }
 
-// isRemaining omits the learners, which copy what they need before they vote.
+// isRemaining omits the learners, which copy what they need before they vote. That does not include what the backup has.
 func (r Removal) isRemaining(member consensus.MemberStatus) bool {
-	return member.Name != r.Name && !member.IsLearner
+	return r.Name == "" || member.Name != r.Name && !member.IsLearner
 }
 
 // PrepareRemoval returns once the objects that were acknowledged before the call are durable on the voters
@@ -137,6 +149,18 @@ func (s *Service) PrepareRemoval(ctx context.Context, removal Removal) error {
 	if !isMember || len(target.Voters) == 0 {
 		return nil // Consensus refuses this removal.
 	}
+	pending, err := s.LFS.ReadPendingRestore()
+	if err != nil {
+		return err
+	}
+	if pending.Replica == removal.Name && !removal.SkipsLost {
+		return fmt.Errorf("replica %s is still copying LFS objects from the backup in %s", removal.Name, pending.Directory)
+	}
+	return s.prepareVoters(ctx, target, removal)
+}
+
+// prepareVoters has the voters of target copy what needs them, until those that have done so make an object durable.
+func (s *Service) prepareVoters(ctx context.Context, target peerset.Cluster, removal Removal) error {
 	ctx, cancel := s.jobs.CancelOnClose(ctx)
 	defer cancel()
 	addresses := target.ListVotingPeers()
@@ -184,7 +208,12 @@ func (s *Service) handlePrepareRemoval(ctx context.Context, _ string, removal Re
 	if err := s.Peers.PassReadBarrier(ctx); err != nil {
 		return "", err
 	}
-	if err := s.restoreMajority(ctx, majorityGoal{isCounted: removal.isRemaining, ignoresSilent: removal.SkipsLost}); err != nil {
+	pending, err := s.LFS.ReadPendingRestore()
+	if err != nil {
+		return "", err
+	}
+	goal := majorityGoal{isCounted: removal.isRemaining, ignoresSilent: removal.SkipsLost, needsRestoring: removal.Name == "" || removal.Name == pending.Replica}
+	if err := s.restoreMajority(ctx, goal); err != nil {
 		return "", err
 	}
 	return s.blobs.GetID(ctx)

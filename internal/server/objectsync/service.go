@@ -65,6 +65,7 @@ type Service struct {
 	notes       *objectnotes.File
 	jobs        *background.Runner
 	cache       *blobcache.Cache // nil unless this is a cache replica
+	logger      *slog.Logger
 	unsubscribe func()
 }
 
@@ -93,7 +94,7 @@ func New(config Config) (*Service, error) {
 		Collector: objectgc.New(objectgc.Config{
 			Name: name, State: config.State, Git: git, LFS: lfs, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 		}),
-		name: name, state: config.State, blobs: lfs.GetBlobs(), notes: notes, jobs: jobs, cache: cache,
+		name: name, state: config.State, blobs: lfs.GetBlobs(), notes: notes, jobs: jobs, cache: cache, logger: logger,
 	}
 	peer.HandleCall(config.Network, pathPrepareRemoval, s.handlePrepareRemoval)
 	peer.HandleCall(config.Network, pathBacklog, s.handleBacklog)
@@ -125,6 +126,7 @@ func (s *Service) Start(node state.Log) {
 	if s.cache != nil {
 		s.jobs.StartJob("trim the LFS cache", storeCheckInterval, nil, s.trimCache)
 	}
+	s.jobs.StartJob("finish a restore", storeCheckInterval, nil, s.finishRestore)
 	s.jobs.StartJob("fill a new LFS store", storeCheckInterval, nil, s.fillNewStore)
 	s.jobs.StartJob("refresh object directories", storeCheckInterval, nil, s.refreshObjectDirectories)
 }

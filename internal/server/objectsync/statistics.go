@@ -25,6 +25,8 @@ type Statistics struct {
 	// IsLFSIncomplete reports that the last sweep could not fetch every recorded object.
 	IsLFSIncomplete bool
 	Backlog         lfssync.Backlog
+	// IsRestorePending reports that the cluster still needs the backup that it was restored from.
+	IsRestorePending bool
 	// LastBackupAt is when a backup through this replica last completed, or zero.
 	LastBackupAt time.Time
 	// Cache is zero unless this is a cache replica.
@@ -37,15 +39,17 @@ func (s *Service) GetStatistics() Statistics {
 	if s.cache != nil {
 		usage = s.cache.GetUsage()
 	}
+	pending, err := s.LFS.ReadPendingRestore()
 	return Statistics{
-		LastBackupAt:    s.notes.Get().LastBackupAt,
-		Backlog:         s.LFS.GetBacklog(),
-		Cache:           usage,
-		UploadedBytes:   s.LFS.UploadedBytes.Load(),
-		RepairedBytes:   s.LFS.Fetcher.FetchedBytes.Load(),
-		CorruptCount:    s.LFS.CorruptLFSCount.Load() + s.Git.CorruptPackCount.Load(),
-		FailedJobCount:  s.jobs.FailedJobCount.Load(),
-		IsLFSIncomplete: s.LFS.IsSweepFailing.Load(),
+		IsRestorePending: err != nil || pending.Replica != "",
+		LastBackupAt:     s.notes.Get().LastBackupAt,
+		Backlog:          s.LFS.GetBacklog(),
+		Cache:            usage,
+		UploadedBytes:    s.LFS.UploadedBytes.Load(),
+		RepairedBytes:    s.LFS.Fetcher.FetchedBytes.Load(),
+		CorruptCount:     s.LFS.CorruptLFSCount.Load() + s.Git.CorruptPackCount.Load(),
+		FailedJobCount:   s.jobs.FailedJobCount.Load(),
+		IsLFSIncomplete:  s.LFS.IsSweepFailing.Load(),
 	}
 }
 

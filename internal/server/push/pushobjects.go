@@ -201,7 +201,7 @@ func listLFSPointers(objects *evaluation.History, attempt *Attempt, roots []oid.
 			pointers.smallObjects = append(pointers.smallObjects, id)
 		}
 		if _, isListed := pointers.UnrecordedPaths[needed]; !isListed {
-			if record, _ := objects.Keys.LFSObject(id).Get(objects.View); record.Size != needed.Size {
+			if record, _ := objects.Keys.LFSObject(id).Get(objects.View); record.Size != needed.Size || objects.Keys.IsRestoring(objects.View, id) {
 				pointers.UnrecordedPaths[needed] = file.Path
 			} else {
 				pointers.recordedPaths[id] = file.Path

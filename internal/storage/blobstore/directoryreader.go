@@ -30,3 +30,9 @@ func OpenDirectoryReader(root string) (*DirectoryReader, error) {
 func (r *DirectoryReader) Open(ctx context.Context, namespace string, id ID) (io.ReadSeekCloser, int64, error) {
 	return r.directory.Open(ctx, namespace, id)
 }
+
+// CheckMounted returns an error unless the store's manifest exists. Without it, ErrNotFound says nothing about an object.
+func (r *DirectoryReader) CheckMounted() error {
+	_, err := os.Stat(filepath.Join(r.directory.root, manifestName))
+	return err
+}

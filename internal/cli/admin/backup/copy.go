@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -139,6 +140,16 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 		j.summary.LFSObjectCount++
 		object := blobstore.Object{ID: record.OID, Size: record.Size}
 		copies.Go(func() error {
+			if j.destination.deferredLFS != nil {
+				err := checkBackupSize(copyCtx, j.destination.deferredLFS, j.repository, object)
+				if !errors.Is(err, blobstore.ErrNotFound) && !isCorruption(err) {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				j.summary.LostLFSObjects = append(j.summary.LostLFSObjects, LostObject{j.repository, object, err})
+				return nil
+			}
 			if isValid, err := j.hasValidCopy(copyCtx, object, record.WasCorruptInBackup); isValid || err != nil {
 				return err
 			}

@@ -76,6 +76,8 @@ type LostRef struct {
 type stores struct {
 	git *gitstore.Store
 	lfs blobstore.Store
+	// deferredLFS, unless it is nil, is a backup whose LFS objects a restore only checks, and does not copy to lfs.
+	deferredLFS *blobstore.DirectoryReader
 	// scrub selects the stored LFS objects that a copy to these stores verifies, and replaces if they are corrupt.
 	scrub scrubWindow
 }

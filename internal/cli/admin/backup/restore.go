@@ -37,6 +37,10 @@ type RestoreOptions struct {
 	SkipsLost bool
 	// KeepsTokens leaves the snapshot's tokens valid, even those that were revoked since.
 	KeepsTokens bool
+	// DefersLFS only checks that the backup has the LFS objects, and leaves their copying to the running cluster. That
+	// serves days sooner at studio scale. It is off by default, because the backup must then stay mounted, and a corrupt
+	// object is found too late to choose another snapshot. See journal/restore-order.md.
+	DefersLFS bool
 }
 
 // Restore creates a new cluster of members from a snapshot in the backup directory
@@ -186,10 +190,41 @@ func (j restoreJob) copySnapshot(ctx context.Context, stateDirectory, gitDirecto
 	if j.summary.HasLosses() && !j.options.SkipsLost {
 		return ErrLostObjects
 	}
-	if err := markCorruptObjects(store, j.summary.LostLFSObjects); err != nil || j.options.KeepsTokens {
+	if err := markCorruptObjects(store, j.summary.LostLFSObjects); err != nil {
+		return err
+	}
+	if err := j.recordPendingRestore(store); err != nil || j.options.KeepsTokens {
 		return err
 	}
 	return accounts.SuspendTokens(store)
+}
+
+// recordPendingRestore follows every write of an LFS record, since it covers only older ones. A snapshot that was taken
+// during another restore has that one's record.
+func (j restoreJob) recordPendingRestore(store *state.Store) error {
+	directory, err := filepath.Abs(filepath.Join(j.root, lfsName))
+	if err != nil {
+		return err
+	}
+	return store.EditInitialState(func(txn *state.Txn) {
+		if j.options.DefersLFS {
+			state.PendingRestoreKey.Put(txn, state.PendingRestore{Replica: j.settings.Name, Directory: directory})
+		} else if state.PendingRestoreKey.GetVersion(txn) != 0 {
+			state.PendingRestoreKey.Delete(txn)
+		}
+	})
+}
+
+// checkBackupSize returns blobstore.ErrNotFound or blobstore.ErrInvalidContent unless backup has a file with object's size.
+func checkBackupSize(ctx context.Context, backup *blobstore.DirectoryReader, repository string, object blobstore.Object) error {
+	content, size, err := backup.Open(ctx, repository, object.ID)
+	if err != nil {
+		return err
+	}
+	if size != object.Size {
+		err = fmt.Errorf("%w: object %s has %d bytes, expected %d", blobstore.ErrInvalidContent, object.ID, size, object.Size)
+	}
+	return errors.Join(err, content.Close())
 }
 
 func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitDirectory string, lfs blobstore.Store) (err error) {
@@ -215,7 +250,11 @@ func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitD
 		sources = append(sources, opened)
 		return opened, err
 	}
-	if err := copyObjects(ctx, store, openSource, stores{git: git, lfs: lfs}, j.summary); err != nil || len(j.summary.LostRefs) == 0 {
+	destination := stores{git: git, lfs: lfs}
+	if j.options.DefersLFS {
+		destination.deferredLFS = backupLFS
+	}
+	if err := copyObjects(ctx, store, openSource, destination, j.summary); err != nil || len(j.summary.LostRefs) == 0 {
 		return err
 	}
 	for _, opened := range sources {
