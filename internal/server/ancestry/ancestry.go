@@ -45,6 +45,7 @@ func findLandedCommit(objects *evaluation.History, refName string, commit, tip o
 	return FindAncestor(objects, append([]oid.ID{commit}, ListCopies(objects, refName, commit)...), tip)
 }
 
+// HasLanded reports whether commit, or a recorded copy of it, is an ancestor of tip.
 func HasLanded(objects *evaluation.History, refName string, commit, tip oid.ID) (bool, error) {
 	landed, err := findLandedCommit(objects, refName, commit, tip)
 	return err == nil && !landed.IsZero(), err

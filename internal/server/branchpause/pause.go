@@ -52,6 +52,7 @@ type Pauser struct {
 	countedAt, nextPauseAt time.Time
 }
 
+// NewPauser returns the Pauser of one request to repository.
 func (s *Pauses) NewPauser(ctx context.Context, repository string) *Pauser {
 	pauser := &Pauser{service: s, repository: repository}
 	pauser.ctx, pauser.Resume = context.WithCancel(ctx)

@@ -6,6 +6,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// FindAcceptance implements chain.Ledger.
 func (l Ledger) FindAcceptance(commit oid.ID) (isAccepted bool, candidates []chain.Scope, err error) {
 	if l.unindexedScopes == nil {
 		l.unindexedScopes = []state.Scope{}

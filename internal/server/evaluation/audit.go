@@ -23,6 +23,7 @@ const (
 	ActionReopenScope  = "reopen_scope"
 )
 
+// AppendAudit adds entry to the repository's audit log, with the current time and the caller as its actor.
 func (s *Session) AppendAudit(entry api.AuditEntry) {
 	entry.Time, entry.Actor = time.Now(), s.Request.Caller.Name
 	s.Txn.AppendAudit(s.Request.Repository, entry)

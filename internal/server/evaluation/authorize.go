@@ -14,6 +14,7 @@ func (s *Evaluator) Authorize(ctx context.Context, request Request, required sta
 	})
 }
 
+// CheckRole returns the caller's role in reader, or a refusal if it is below required.
 func CheckRole(reader state.Reader, request Request, required state.Role) (state.Role, error) {
 	return request.Caller.Authorize(reader, request.Repository, required)
 }

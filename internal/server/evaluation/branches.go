@@ -46,6 +46,7 @@ func (s *Session) ListPrivateRefs(workingCopy string) []state.Ref {
 	return s.ListPrivateRefsOfUser(s.Request.Caller.Name, workingCopy)
 }
 
+// ListPrivateRefsOfUser is ListPrivateRefs for any user.
 func (s *Session) ListPrivateRefsOfUser(user, workingCopy string) []state.Ref {
 	prefix := api.BranchRefPrefix + api.FormatPrivateBranchPrefix(user, workingCopy)
 	return slices.Collect(s.Keys.Refs(prefix).Scan(s.View))

@@ -11,11 +11,13 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// CanCommit reports whether a background task's command can commit now, without completing a pending recovery.
 func (s *Evaluator) CanCommit() bool {
 	status := s.GetStatus()
 	return status.HasQuorum && status.IsCaughtUp && !status.IsRecoveryPending
 }
 
+// NewSession returns a read-only Session on view that has no role yet.
 func (s *Evaluator) NewSession(ctx context.Context, request Request, view *state.View) *Session {
 	return &Session{
 		replicaData: &s.replicaData, Context: ctx, Request: request, Keys: request.GetKeys(), View: view, Reader: view,
@@ -97,6 +99,7 @@ func ConvertError(err error) error {
 	return err
 }
 
+// RewriteMarkers commits a new version of each of markers, so that the commands which read an older one conflict.
 func (s *Evaluator) RewriteMarkers(ctx context.Context, markers ...state.Key[state.Marker]) error {
 	_, err := s.Database.Update(ctx, func(txn *state.Txn) error {
 		for _, marker := range markers {

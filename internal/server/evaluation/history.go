@@ -35,6 +35,7 @@ type History struct {
 	Prepared *PreparedContent
 }
 
+// EnsureObjects returns nil if the local store has each of ids that is not zero. SupplyNeeds handles its error.
 func (h *History) EnsureObjects(ids ...oid.ID) error {
 	for _, id := range ids {
 		if !id.IsZero() && !h.Git.HasObject(id) {
@@ -46,6 +47,7 @@ func (h *History) EnsureObjects(ids ...oid.ID) error {
 	return nil
 }
 
+// ReadCommit implements chain.History.
 func (h *History) ReadCommit(id oid.ID) (chain.Commit, error) {
 	if err := h.EnsureObjects(id); err != nil {
 		return chain.Commit{}, err
@@ -78,6 +80,7 @@ func parseCarryTrailers(message string) []oid.ID {
 	return revisions
 }
 
+// IsAncestor implements chain.History.
 func (h *History) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	if err := h.EnsureObjects(descendant); err != nil {
 		return false, err
@@ -89,6 +92,7 @@ func (h *History) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	return h.Git.IsAncestor(ancestor, descendant)
 }
 
+// FindMergeBases implements chain.History.
 func (h *History) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
 	if err := h.EnsureObjects(left, right); err != nil {
 		return nil, err
@@ -96,6 +100,7 @@ func (h *History) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
 	return h.Git.FindMergeBases(left, right)
 }
 
+// FindFiles implements chain.History.
 func (h *History) FindFiles(commit oid.ID, key filekey.Key) (_ []chain.Entry, err error) {
 	if !h.finder.HasCommit(commit) {
 		if commit, err = h.findStoredCommit(commit, key); err != nil {
@@ -106,6 +111,7 @@ func (h *History) FindFiles(commit oid.ID, key filekey.Key) (_ []chain.Entry, er
 	return convertFiles(h.finder.AppendEntries(buffer[:0], h.Git, commit, key))
 }
 
+// FindDirectory implements chain.History.
 func (h *History) FindDirectory(commit oid.ID, key filekey.Key) (string, error) {
 	if err := h.EnsureObjects(commit); err != nil {
 		return "", err
@@ -119,6 +125,7 @@ func (h *History) FindDirectory(commit oid.ID, key filekey.Key) (string, error) 
 	return "", err
 }
 
+// ListAttributeFiles implements chain.History.
 func (h *History) ListAttributeFiles(commit oid.ID) ([]chain.Entry, error) {
 	if err := h.EnsureObjects(commit); err != nil {
 		return nil, err
@@ -137,6 +144,7 @@ func convertFiles(files []gitstore.File, err error) ([]chain.Entry, error) {
 	return entries, err
 }
 
+// Diff implements chain.History.
 func (h *History) Diff(oldCommit, newCommit oid.ID, visit func(chain.Change) error) error {
 	if err := h.EnsureObjects(oldCommit, newCommit); err != nil {
 		return err
@@ -165,11 +173,13 @@ func (h *History) classifyBlob(blob oid.ID) (gitstore.BlobClass, error) {
 	return h.Git.ClassifyBlob(blob)
 }
 
+// IsOpaque implements chain.History.
 func (h *History) IsOpaque(blob oid.ID) (bool, error) {
 	class, err := h.classifyBlob(blob)
 	return class.Kind != gitstore.BlobText, err
 }
 
+// HasPointerConflict implements chain.History.
 func (h *History) HasPointerConflict(blob oid.ID) (bool, error) {
 	class, err := h.classifyBlob(blob)
 	if err != nil || class.Kind != gitstore.BlobLFSPointer {
@@ -184,6 +194,7 @@ func (h *History) HasPointerConflict(blob oid.ID) (bool, error) {
 	return lfspointer.HasConflictMarkers(text), err
 }
 
+// ReadSmallContent implements chain.History.
 func (h *History) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error) {
 	class, err := h.classifyBlob(blob)
 	if err != nil {
@@ -220,6 +231,7 @@ func (h *History) ReadRedirectorTarget(blob oid.ID) (string, error) {
 	return targetPackage, err
 }
 
+// ReadGUID implements chain.History.
 func (h *History) ReadGUID(blob oid.ID) (string, error) {
 	content, err := h.ReadSmallContent(blob, chain.MaxSidecarSize)
 	guid, _ := evidence.ParseGUID(content)
@@ -239,6 +251,7 @@ func (h *History) readSmallLFSObject(pointer lfspointer.Pointer, maxSize int64) 
 	return h.readLFSContent(LFSContent{id, maxSize})
 }
 
+// ReadBlob implements chain.History.
 func (h *History) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
 	if err := h.EnsureObjects(blob); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// OpenMoveFinder returns the finder that all calls in this Session share.
 func (s *Session) OpenMoveFinder() (*chain.MoveFinder, error) {
 	if s.moves == nil {
 		rules, _, err := s.OpenRules(nil)
@@ -24,6 +25,7 @@ func (s *Session) OpenMoveFinder() (*chain.MoveFinder, error) {
 	return s.moves, nil
 }
 
+// StagedLink identifies a link of a StagedPush.
 type StagedLink struct {
 	File  chain.FileID
 	Index int
@@ -81,6 +83,7 @@ func (s *Session) getAttributes() *chain.Attributes {
 	return attributes
 }
 
+// GetTrunkTip returns the tip of the trunk of scope, or its last tip if it is deleted.
 func (s *Session) GetTrunkTip(reader state.Reader, scope state.Scope) oid.ID {
 	if trunk, exists := s.Keys.Ref(scope.Trunk).Get(reader); exists {
 		return trunk.Tip
@@ -88,6 +91,7 @@ func (s *Session) GetTrunkTip(reader state.Reader, scope state.Scope) oid.ID {
 	return scope.DeletedTip
 }
 
+// GetFileID adds the request's repository to file.
 func (s *Session) GetFileID(file chain.FileID) state.FileID {
 	return state.FileID{Repository: s.Request.Repository, Scope: file.Scope, Key: file.Key}
 }
@@ -99,6 +103,7 @@ func (l Ledger) convertScope(scope state.Scope) chain.Scope {
 	}
 }
 
+// GetScope implements chain.Ledger.
 func (l Ledger) GetScope(name string) (chain.Scope, bool, error) {
 	scope, exists := l.Keys.Scope(name).Get(l.Reader)
 	if !exists {
@@ -110,6 +115,7 @@ func (l Ledger) GetScope(name string) (chain.Scope, bool, error) {
 	return l.convertScope(scope), true, nil
 }
 
+// ListScopes implements chain.Ledger.
 func (l Ledger) ListScopes() ([]chain.Scope, error) {
 	var scopes []chain.Scope
 	for scope := range l.Keys.Scopes().Scan(l.View) {
@@ -118,6 +124,7 @@ func (l Ledger) ListScopes() ([]chain.Scope, error) {
 	return scopes, nil
 }
 
+// ListScopePatterns implements chain.Ledger.
 func (l Ledger) ListScopePatterns() ([]chain.ScopePattern, error) {
 	stored, _ := l.Keys.Patterns().Get(l.Reader)
 	patterns := make([]chain.ScopePattern, len(stored.Patterns))
@@ -127,6 +134,7 @@ func (l Ledger) ListScopePatterns() ([]chain.ScopePattern, error) {
 	return patterns, nil
 }
 
+// GetBranch implements chain.Ledger.
 func (l Ledger) GetBranch(name string) (chain.Branch, bool, error) {
 	branch, exists := l.ReadBranchRecord(l.Reader, state.BranchPrefix+name, l.Request.Caller.Name)
 	ref, _ := l.Keys.Ref(state.BranchPrefix + name).Get(l.Reader)
@@ -137,6 +145,7 @@ func (l Ledger) GetBranch(name string) (chain.Branch, bool, error) {
 	return converted, exists, nil
 }
 
+// ListBranchTips implements chain.Ledger.
 func (l Ledger) ListBranchTips(scope string) ([]oid.ID, error) {
 	var tips []oid.ID
 	for ref := range l.Keys.Refs(state.BranchPrefix).Scan(l.View) {
@@ -152,11 +161,13 @@ func (l Ledger) ListBranchTips(scope string) ([]oid.ID, error) {
 	return tips, nil
 }
 
+// GetStanding implements chain.Ledger.
 func (l Ledger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, error) {
 	membership, exists := l.Keys.Membership(scope, commit).Get(l.Reader)
 	return membership.Standing, exists, nil
 }
 
+// GetRecord implements chain.Ledger.
 func (l Ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	if err := l.RequireMigration(); err != nil {
 		return chain.Record{}, false, err
@@ -174,6 +185,7 @@ func (l Ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	return record, exists, nil
 }
 
+// GetLink implements chain.Ledger.
 func (l Ledger) GetLink(file chain.FileID, index int) (chain.Link, error) {
 	id := l.GetFileID(file)
 	if link, exists := id.Link(index).Get(l.Reader); exists {
@@ -185,6 +197,7 @@ func (l Ledger) GetLink(file chain.FileID, index int) (chain.Link, error) {
 	return chain.Link{}, fmt.Errorf("%w: file %q has no link %d", state.ErrCorrupt, file.Key, index)
 }
 
+// ListLinkIndexes implements chain.Ledger.
 func (l Ledger) ListLinkIndexes(file chain.FileID, content oid.ID) ([]int, error) {
 	id := l.GetFileID(file)
 	if indexes, exists := id.LinksWithContent(content).Get(l.Reader); exists {
@@ -196,6 +209,7 @@ func (l Ledger) ListLinkIndexes(file chain.FileID, content oid.ID) ([]int, error
 	return nil, nil
 }
 
+// ListAnchors implements chain.Ledger.
 func (l Ledger) ListAnchors(file chain.FileID, index int) ([]oid.ID, error) {
 	anchors := slices.Collect(l.GetFileID(file).Anchors(index).Scan(l.View))
 	if l.Staged != nil {
@@ -204,6 +218,7 @@ func (l Ledger) ListAnchors(file chain.FileID, index int) ([]oid.ID, error) {
 	return anchors, nil
 }
 
+// ListReusedKeys implements chain.Ledger.
 func (l Ledger) ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error) {
 	return slices.Collect(l.Keys.Reuses(scope, commit).Scan(l.View)), nil
 }

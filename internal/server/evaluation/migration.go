@@ -15,6 +15,7 @@ import (
 // restored backup is migrated like any other.
 
 const (
+// MigrationInterval is how often the leader looks for a repository to migrate, and a request for the end of that.
 	MigrationInterval = 200 * time.Millisecond
 	// MigrationTimeout bounds a request's wait for the migration. git-lfs abandons a request after 30 s.
 	MigrationTimeout = 15 * time.Second

@@ -50,6 +50,7 @@ func (*needError) Error() string { return "the evaluation needs objects from a p
 // Unwrap spares the barrier that Database.Update takes before a refusal.
 func (*needError) Unwrap() error { return state.ErrAbandoned }
 
+// IsNeedError reports whether err asks SupplyNeeds for objects from a peer.
 func IsNeedError(err error) bool {
 	_, isNeed := errors.AsType[*needError](err)
 	return isNeed
@@ -103,6 +104,7 @@ func (s *Evaluator) ReadWithNeeds(ctx context.Context, request Request, read fun
 	})
 }
 
+// OpenAnswers returns what the peers have answered for this request, and creates it at the first call.
 func (r *Request) OpenAnswers() *peerAnswers {
 	if r.answers == nil {
 		r.answers = &peerAnswers{map[oid.ID]error{}, map[LFSContent][]byte{}, map[confirmationKey]bool{}}

@@ -19,6 +19,7 @@ func (s *Session) EndLock(id state.FileID, held state.File) {
 	id.LastRelease(held.Lock.Holder).Put(s.Txn, s.NewLastRelease())
 }
 
+// NewLastRelease describes a release that this request makes now.
 func (s *Session) NewLastRelease() state.LastRelease {
 	return state.LastRelease{
 		UnixMicroseconds: time.Now().UnixMicro(), Replica: s.GetStatus().Name,
@@ -83,6 +84,7 @@ func (s *Session) RequireScope(name string) state.Scope {
 	return scope
 }
 
+// FilterLocks yields the held files that match filter and, unless it is empty, key. It adds nothing to the read set.
 func (s *Session) FilterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*state.VersionedFile] {
 	prefix := filekey.FromPath(strings.TrimLeft(filter.Prefix, `/\`))
 	// The path of a sidecar also selects the lock of its owner, which is a prefix of it.

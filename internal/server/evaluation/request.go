@@ -31,11 +31,13 @@ type Request struct {
 	LacksReservation bool
 }
 
+// GetKeys returns the builder of the keys of r.Repository.
 func (r Request) GetKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }
 
 // ErrSubmitFenced means that a forwarded submit has not landed, and that its sender must run it.
 var ErrSubmitFenced = errors.New("the forwarded submit is fenced")
 
+// GetSubmitFence names the caller's state.RepositoryKeys.SubmitFence.
 func (r Request) GetSubmitFence() state.Key[state.Marker] {
 	return r.GetKeys().SubmitFence(r.Caller.Name)
 }

@@ -84,6 +84,7 @@ func (h *History) ensureTrunk(current *trunk) error {
 	return nil
 }
 
+// EnsureTrunks is EnsureObjects for the tip of each trunk that the Session has read.
 func (h *History) EnsureTrunks() error {
 	for index := range h.trunks {
 		if err := h.ensureTrunk(&h.trunks[index]); err != nil {

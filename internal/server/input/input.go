@@ -13,6 +13,7 @@ import (
 // MaxReasonLength is the limit on the reason of an audited action in bytes.
 const MaxReasonLength = 1000
 
+// CheckReason refuses a reason of more than MaxReasonLength bytes.
 func CheckReason(reason string) error {
 	if len(reason) > MaxReasonLength {
 		return api.Refusef(api.CodeTooLarge, "The reason has %d bytes; the limit is %d.", len(reason), MaxReasonLength)
@@ -20,6 +21,7 @@ func CheckReason(reason string) error {
 	return nil
 }
 
+// IsVisible reports whether character is graphic and not a space.
 func IsVisible(character rune) bool {
 	return unicode.IsGraphic(character) && !unicode.IsSpace(character)
 }
@@ -52,6 +54,7 @@ func CleanPath(typedPath string) (string, error) {
 	return path, nil
 }
 
+// CheckBatchSize refuses a list with a count of 0 or above api.MaxBatchSize. noun names its elements.
 func CheckBatchSize(count int, noun string) error {
 	switch {
 	case count == 0:

@@ -70,6 +70,7 @@ type WorkingCopy struct {
 	late       lateCheck
 }
 
+// OpenWorkingCopy resolves the branch and the base revision that a request names. baseRevision may be empty.
 func OpenWorkingCopy(current *evaluation.Session, branchName, baseRevision string) (*WorkingCopy, error) {
 	refName := refname.GetBranchRef(branchName)
 	branch, err := current.FindBranch(refName)

@@ -33,6 +33,7 @@ type Input struct {
 	IsImport bool
 }
 
+// Options are the parsed values of "git push -o".
 type Options struct {
 	Scope     string
 	Unlock    bool
@@ -49,6 +50,7 @@ type Options struct {
 	importScopes string
 }
 
+// ParseOptions refuses an unknown option.
 func ParseOptions(values []string) (Options, error) {
 	var options Options
 	for _, value := range values {
@@ -170,6 +172,7 @@ func RefuseMissingObject(err error) error {
 	return err
 }
 
+// ListNewTips returns the new tip of each of commands that is not a deletion.
 func ListNewTips(commands []gitproto.Command) []oid.ID {
 	var tips []oid.ID
 	for _, command := range commands {
@@ -180,6 +183,7 @@ func ListNewTips(commands []gitproto.Command) []oid.ID {
 	return tips
 }
 
+// RefuseIncompletePack blames the client for a pack whose read failed with cause.
 func RefuseIncompletePack(cause error) error {
 	return api.Refusef(api.CodeInvalid, "The pack did not arrive whole: %v.", cause)
 }

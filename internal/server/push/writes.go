@@ -159,6 +159,7 @@ func writeBranch(current *evaluation.Session, branch chain.BranchPlan) {
 	}
 }
 
+// WriteRefs stores the refs of commands, whose result of the chain rule is plan.
 func WriteRefs(current *evaluation.Session, git *gitstore.Reader, commands []gitproto.Command, plan *chain.Plan) error {
 	isTrunk := map[string]bool{}
 	for _, branch := range plan.Branches {

@@ -32,6 +32,7 @@ func (s *Service) GetChain(ctx context.Context, request evaluation.Request, file
 	})
 }
 
+// ResolveFile returns the id of the file that a ChainQuery names. Its record need not exist.
 func ResolveFile(current *evaluation.Session, file ChainQuery) (state.FileID, error) {
 	path, err := input.CleanPath(file.Path)
 	if err != nil {

@@ -11,17 +11,22 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// DefaultBranch is the full ref name of chain.DefaultBranch.
 const DefaultBranch = state.BranchPrefix + chain.DefaultBranch
 
+// PrivatePrefix precedes the names of the branches that hold private carries.
 const PrivatePrefix = api.BranchRefPrefix + api.PrivateBranchPrefix
 
+// IsPrivate reports whether refName starts with PrivatePrefix.
 func IsPrivate(refName string) bool { return strings.HasPrefix(refName, PrivatePrefix) }
 
 const (
+// TagPrefix precedes a tag's name in its ref name.
 	TagPrefix            = "refs/tags/"
 	RemoteTrackingPrefix = "refs/remotes/"
 )
 
+// IsBranchCreation reports whether command expects its branch to be absent.
 func IsBranchCreation(command gitproto.Command) bool {
 	return command.Old.IsZero() && IsBranch(command.Ref)
 }
@@ -33,8 +38,10 @@ const (
 	replacePrefix = "refs/replace/"
 )
 
+// IsBranch reports whether name is the full ref name of a branch.
 func IsBranch(name string) bool { return strings.HasPrefix(name, state.BranchPrefix) }
 
+// Validate refuses a name that Git rejects, or that no push may write.
 func Validate(name string) error {
 	if err := gitproto.ValidateRefName(name); err != nil {
 		return api.Refusef(api.CodeInvalid, "%v", err)
@@ -54,6 +61,7 @@ func Validate(name string) error {
 // push whose changes are on its branch as other commits.
 const ReplayedPrefix = "refs/replayed/"
 
+// BranchID identifies a branch of any repository by its full ref name.
 type BranchID struct{ Repository, RefName string }
 
 // GetTarget returns the ref that command moves, which for a submit is a branch.

@@ -19,6 +19,7 @@ func (s *Service) GetBranch(ctx context.Context, request evaluation.Request, nam
 	})
 }
 
+// ReadBranch describes a pushed branch, or one that the caller has registered.
 func ReadBranch(current *evaluation.Session, refName string) (api.Branch, error) {
 	branch, err := current.FindBranch(refName)
 	reply := api.Branch{Name: state.GetBranchName(refName), Scope: branch.Scope}
@@ -30,6 +31,7 @@ func ReadBranch(current *evaluation.Session, refName string) (api.Branch, error)
 	return reply, err
 }
 
+// RegisterBranch writes the caller's registration of the unpushed branch refName. It needs a current view.
 func RegisterBranch(current *evaluation.Session, refName string, body api.RegisterBranchRequest) error {
 	if !current.IsCurrent() {
 		return evaluation.ErrNeedsCurrentView // The choice of scope reads more than a read set can hold.

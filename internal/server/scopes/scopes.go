@@ -16,6 +16,7 @@ import (
 // MaxScopePatterns is the limit on a repository's scope patterns.
 const MaxScopePatterns = 256
 
+// FindScope refuses a name that no scope has.
 func FindScope(current *evaluation.Session, name string) (state.Scope, error) {
 	scope, exists := current.Keys.Scope(name).Get(current.Reader)
 	if !exists {

@@ -28,6 +28,7 @@ type lockOwner struct {
 	User       string `cbor:"2,keyasint"`
 }
 
+// GetLockOwner returns the caller of request in its repository.
 func GetLockOwner(request evaluation.Request) lockOwner {
 	return lockOwner{request.Repository, request.Caller.Name}
 }
@@ -58,6 +59,7 @@ func (g *Grant) hasLock(lockID string) bool {
 	return g.lockIDs[lockID]
 }
 
+// ProposedLock is one new lock of a Grant.
 type ProposedLock struct {
 	ID string `cbor:"1,keyasint"`
 	// LinkCount is state.File.LinkCount at the grant.

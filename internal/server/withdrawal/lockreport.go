@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// OmitWithdrawableLocks returns files without those for which isWithdrawable is true.
 func (s *Service) OmitWithdrawableLocks(current *evaluation.Session, files iter.Seq[*state.VersionedFile]) iter.Seq[*state.VersionedFile] {
 	return slices.Values(slices.DeleteFunc(slices.Collect(files), func(file *state.VersionedFile) bool {
 		return s.isWithdrawable(current, file.FileID, file.Lock)

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// EvaluateWrites returns the command that write builds on the current state, without applying it.
 func (r Store) EvaluateWrites(write func(*evaluation.Session)) []byte {
 	command, err := r.Evaluate(func(txn *state.Txn) error {
 		write(new(evaluation.Evaluator).NewWriteSession(r.T.Context(), evaluation.Request{Repository: "game"}, txn))
@@ -41,6 +42,7 @@ func OpenStore(t testing.TB) Store {
 	return refs
 }
 
+// ApplyCommand reports whether command was accepted, and so had no conflict.
 func (r Store) ApplyCommand(command []byte) (isAccepted bool) {
 	results, err := r.Apply(r.GetAppliedIndex()+1, [][]byte{command})
 	require.NoError(r.T, err)

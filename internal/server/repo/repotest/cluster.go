@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
+// WaitForBobsDivergedRefs returns the diverged refs of the user bob once there are count of them.
 func WaitForBobsDivergedRefs(t *testing.T, repository *testcluster.Repository, count int) (diverged []api.DivergedRef) {
 	t.Helper()
 	testcluster.WaitUntil(t, fmt.Sprintf("%d pushes of bob have diverged", count), func() bool {
@@ -41,9 +42,11 @@ func ListAdvisedCommands(diverged api.DivergedRef) (commands []string) {
 	return commands
 }
 
+// ReplicaOfUser maps each user of a test to the name of their office's replica.
 var ReplicaOfUser = map[string]string{"alice": "a", "bob": "b", "carol": "c"}
 
 const (
+// HarborMap, CastleMap and Script are the paths of SeedRepository.
 	HarborMap = "Maps/Harbor.umap"
 	CastleMap = "Maps/Castle.umap"
 	Script    = "Source/game.txt"
@@ -56,6 +59,7 @@ func SeedRepository(cluster *testcluster.Cluster) (*testcluster.Repository, stri
 	return repository, repository.Seed(map[string]string{HarborMap: "harbor 0", CastleMap: "castle 0", Script: "1\n2\n3\n4\n5\n6\n7\n8\n9\n"})
 }
 
+// LockPaths locks paths on main, or fails the test.
 func LockPaths(t *testing.T, user *client.Client, paths ...string) []api.Lock {
 	t.Helper()
 	locks, err := user.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: paths})
@@ -65,6 +69,7 @@ func LockPaths(t *testing.T, user *client.Client, paths ...string) []api.Lock {
 	return locks
 }
 
+// ReleaseLocks releases locks, or fails the test.
 func ReleaseLocks(t *testing.T, user *client.Client, locks ...api.Lock) api.ReleaseReply {
 	t.Helper()
 	var request api.ReleaseRequest
@@ -91,6 +96,7 @@ func RequireHolders(t *testing.T, user *client.Client, expected ...string) {
 	}
 }
 
+// RequireChain compares the revisions of the links of path with expectedRevisions.
 func RequireChain(t *testing.T, user *client.Client, path string, expectedRevisions ...string) {
 	t.Helper()
 	chain, _, err := user.GetChain(t.Context(), client.ChainQuery{Path: path})
@@ -103,6 +109,7 @@ func RequireChain(t *testing.T, user *client.Client, path string, expectedRevisi
 	}
 }
 
+// RequireContent compares a file of clone with expected.
 func RequireContent(t *testing.T, clone *testcluster.Shell, path, expected string) {
 	t.Helper()
 	if actual := clone.ReadFile(path); actual != expected {
@@ -110,11 +117,13 @@ func RequireContent(t *testing.T, clone *testcluster.Shell, path, expected strin
 	}
 }
 
+// StartPartitionableCluster starts three replicas whose links a test can cut.
 func StartPartitionableCluster(t *testing.T) *testcluster.Cluster {
 	t.Helper()
 	return testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
 }
 
+// StartClusterWithFollower starts a partitionable cluster, and names its leader and a follower.
 func StartClusterWithFollower(t *testing.T) (cluster *testcluster.Cluster, leader, follower string) {
 	t.Helper()
 	cluster = StartPartitionableCluster(t)
@@ -129,12 +138,14 @@ func DelayLink(cluster *testcluster.Cluster, sender, receiver string) {
 	cluster.GetLink(sender, receiver).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
 }
 
+// CutOffReplicaC isolates replica c, and waits until it has no majority.
 func CutOffReplicaC(cluster *testcluster.Cluster) {
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
 	cluster.WaitForReplicas("a", "b") // If c was the leader, they need an election.
 }
 
+// PushProvisionally runs "git push" with arguments, and requires a provisional result.
 func PushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...string) {
 	t.Helper()
 	if output := clone.RunGit(append([]string{"push", "origin"}, arguments...)...); !strings.Contains(output, "stored in this office only") {
@@ -160,6 +171,7 @@ func ListJournalEntries(t *testing.T, cluster *testcluster.Cluster) []string {
 	return entries
 }
 
+// HealAndWaitForEmptyJournal ends the partition, and waits until replica c has replayed all its pushes.
 func HealAndWaitForEmptyJournal(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	cluster.Heal()
@@ -167,6 +179,7 @@ func HealAndWaitForEmptyJournal(t *testing.T, cluster *testcluster.Cluster) {
 	testcluster.WaitUntil(t, "replica c has replayed its journal", func() bool { return len(ListJournalEntries(t, cluster)) == 0 })
 }
 
+// ListDiverged returns the diverged refs of author.
 func ListDiverged(t *testing.T, repository *testcluster.Repository, author string) []api.DivergedRef {
 	t.Helper()
 	diverged, _, err := repository.NewClient("admin", "a").ListDiverged(t.Context(), author)
@@ -252,6 +265,7 @@ func SubmitHead(t *testing.T, clone *testcluster.Shell, options ...string) strin
 	return revision[:40]
 }
 
+// RequireMainAt compares the server's tip of main with expected.
 func RequireMainAt(t *testing.T, clone *testcluster.Shell, expected string) {
 	t.Helper()
 	clone.RunGit("fetch")

@@ -33,6 +33,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// ContentsByPath describes the files of a commit.
 type ContentsByPath = map[string]string
 
 // PushFiles pushes a child of parent as alice, and returns it.
@@ -43,6 +44,7 @@ func (r *Replica) PushFiles(branch string, parent oid.ID, files ContentsByPath) 
 	return tip
 }
 
+// Repository is the name of the only repository of a Replica.
 const Repository = "game"
 
 // Replica is a repo.Services in the test's process, whose log lets a test act between two steps of a request.
@@ -67,6 +69,7 @@ type Replica struct {
 	AfterPropose atomic.Pointer[func()]
 }
 
+// StartReplica returns a Replica with an empty Repository, to which alice, bob and carol can write.
 func StartReplica(t testing.TB) *Replica {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	store, err := state.Open("state", state.Options{FS: vfs.NewMem(), CacheSize: 1 << 20, MemTableSize: 1 << 20})
@@ -104,6 +107,7 @@ func StartReplica(t testing.TB) *Replica {
 	return replica
 }
 
+// GetStatus implements state.Log. The replica is the only voter.
 func (r *Replica) GetStatus() consensus.Status {
 	member := consensus.MemberStatus{Member: consensus.Member{Name: "a", Role: consensus.RoleVoter}, IsReachable: true}
 	return consensus.Status{
@@ -111,8 +115,10 @@ func (r *Replica) GetStatus() consensus.Status {
 	}
 }
 
+// ReadBarrier implements state.Log. The local state is always current.
 func (r *Replica) ReadBarrier(context.Context) error { return nil }
 
+// Propose implements state.Log, and runs the hooks around command.
 func (r *Replica) Propose(_ context.Context, command []byte) (uint64, error) {
 	if hook := r.BeforePropose.Swap(nil); hook != nil {
 		(*hook)()
@@ -132,6 +138,7 @@ func (r *Replica) Propose(_ context.Context, command []byte) (uint64, error) {
 	return results[0], nil
 }
 
+// NewRequest returns a request of user to Repository.
 func NewRequest(user string) evaluation.Request {
 	return evaluation.Request{Repository: Repository, Caller: state.Caller{Name: user, IsDeferred: true}}
 }
@@ -175,6 +182,7 @@ func (r *Replica) PushCommit(ctx context.Context, user, refName string, tip oid.
 	})
 }
 
+// GetTip returns oid.Zero if the ref does not exist.
 func (r *Replica) GetTip(refName string) (tip oid.ID) {
 	_ = r.Store.Read(func(view *state.View) error {
 		ref, _ := state.RepositoryKeys(Repository).Ref(refName).Get(view)
@@ -184,6 +192,7 @@ func (r *Replica) GetTip(refName string) (tip oid.ID) {
 	return tip
 }
 
+// LockOnMain locks paths from the current tip of main.
 func (r *Replica) LockOnMain(user string, paths ...string) error {
 	_, err := r.Locks.Lock(r.T.Context(), NewRequest(user), api.LockRequest{
 		Branch: "main", BaseRevision: r.GetTip(refname.DefaultBranch).String(), Paths: paths,
@@ -226,6 +235,7 @@ func StartSeededReplica(t *testing.T, files ContentsByPath) (*Replica, oid.ID) {
 	return replica, base
 }
 
+// PushRefs pushes each of tips to refName in order, as alice.
 func (r *Replica) PushRefs(refName string, tips ...oid.ID) {
 	for _, tip := range tips {
 		_, err := r.PushCommit(r.T.Context(), "alice", refName, tip)
