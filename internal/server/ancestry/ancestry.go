@@ -91,7 +91,7 @@ func RecordCopy(current *evaluation.Session, original, copied oid.ID) {
 	}
 }
 
-// IsCommitAncestor is history.IsAncestor for objects that need not be commits.
+// IsCommitAncestor is evaluation.History.IsAncestor for objects that need not be commits.
 func IsCommitAncestor(objects *evaluation.History, ancestor, descendant oid.ID) (bool, error) {
 	if err := objects.EnsureObjects(ancestor); err != nil {
 		return false, err

@@ -6,6 +6,10 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// Every push asks whether any scope has accepted its commits, and a repository gains a scope with
+// each release and each rescue. So a scope's commits are indexed, and only the few scopes without that
+// index are asked: the default one, those that began with a long history, and those of state format 1.
+
 // FindAcceptance implements chain.Ledger.
 func (l Ledger) FindAcceptance(commit oid.ID) (isAccepted bool, candidates []chain.Scope, err error) {
 	if l.unindexedScopes == nil {

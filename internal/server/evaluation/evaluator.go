@@ -62,7 +62,7 @@ func Query[Reply any](ctx context.Context, s *Evaluator, request Request, read f
 	return QueryView(ctx, s, request, s.Database.ReadAvailable, read)
 }
 
-// QueryView is query on the view that readView supplies.
+// QueryView is Query on the view that readView supplies.
 func QueryView[Reply any](
 	ctx context.Context, s *Evaluator, request Request,
 	readView func(context.Context, func(*state.View) error) (isStale bool, err error), read func(*Session) (Reply, error),

@@ -9,13 +9,8 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// State formats 1 and 2 have links without their moves, and formats up to 4 lack the links of sidecars. The leader stores
-// both, one repository at a time, and then sets Scope.RecordsMoves and Scope.GroupsSidecars. Until then no request reads
-// a record of that repository through the chain rule, so its links do not change. The markers are replicated state, so a
-// restored backup is migrated like any other.
-
 const (
-// MigrationInterval is how often the leader looks for a repository to migrate, and a request for the end of that.
+	// MigrationInterval is how often the leader looks for a repository to migrate, and a request for the end of that.
 	MigrationInterval = 200 * time.Millisecond
 	// MigrationTimeout bounds a request's wait for the migration. git-lfs abandons a request after 30 s.
 	MigrationTimeout = 15 * time.Second

@@ -58,7 +58,7 @@ func IsNeedError(err error) bool {
 
 // LFSContent names the first MaxSize+1 bytes of an LFS object.
 type LFSContent struct {
-	Id      blobstore.ID
+	ID      blobstore.ID
 	MaxSize int64
 }
 
@@ -179,7 +179,7 @@ func (s *Evaluator) FetchLFSContents(ctx context.Context, repository string, nee
 // fetchLFSContent returns nil for an object that was never uploaded, or that every replica has
 // lost. An object that may be elsewhere is an error, because a move is stored from these bytes.
 func (s *Evaluator) fetchLFSContent(ctx context.Context, repository string, needed LFSContent) ([]byte, error) {
-	content, _, err := s.Objects.LFS.OpenLFS(ctx, repository, needed.Id)
+	content, _, err := s.Objects.LFS.OpenLFS(ctx, repository, needed.ID)
 	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, lfssync.ErrNoLFSCopy) && s.reachesAllReplicas() {
 		return nil, nil
 	}
@@ -228,7 +228,7 @@ func (s *Session) readLFSContent(needed LFSContent) ([]byte, error) {
 	if content, isAnswered := s.getPeerAnswers().contents[needed]; isAnswered {
 		return content, nil
 	}
-	content, _, err := s.LocalObjects.OpenStoredLFS(s.Context, s.Request.Repository, needed.Id)
+	content, _, err := s.LocalObjects.OpenStoredLFS(s.Context, s.Request.Repository, needed.ID)
 	switch {
 	case err == nil:
 		return needed.readAndClose(content)
@@ -263,10 +263,6 @@ func (s *Session) RequireConfirmedLFS(
 	}
 	return nil, &needError{unconfirmed: unanswered, gcEpoch: gcEpoch}
 }
-
-// A push has three steps. Preparation waits for the LFS stores and the peers, and holds no view
-// meanwhile. Evaluation (pushattempt.go) reads one view and local objects, and is repeated after
-// a conflict. The commit replicates a pack that is too large for the log, and proposes the command.
 
 // parallelLFSReadCount is the number of small LFS objects that one push reads at a time.
 const parallelLFSReadCount = 32

@@ -114,10 +114,6 @@ func (s *Session) FilterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*
 	}
 }
 
-// A user can learn of a lock from a reply other than its grant's: a repeated request, a refusal, a read or the feed.
-// The lock must then outlast the withdrawal of that grant (withdraw.go). A replica without a
-// majority cannot ensure that, so it omits the lock.
-
 // ReportLocks makes the existing locks that a lock request returns safe from withdrawal.
 func (s *Session) ReportLocks(locks ...api.Lock) {
 	for _, lock := range locks {

@@ -16,7 +16,7 @@ type Session struct {
 	Request Request
 	Keys    state.RepositoryKeys
 	View    *state.View
-	// Reader sees the writes of txn and tracks nothing.
+	// Reader sees the writes of Txn and tracks nothing.
 	Reader state.Reader
 	// Txn is nil in a query.
 	Txn  *state.Txn
@@ -24,18 +24,18 @@ type Session struct {
 	// RecordsOutcome stores the reply of a request with an id even if it writes nothing.
 	// Its read set must then cover the reply.
 	RecordsOutcome bool
-	// These two are zero until ledger.FindAcceptance has listed the scopes.
+	// These two are zero until Ledger.FindAcceptance has listed the scopes.
 	unindexedScopes  []state.Scope
 	hasIndexedScopes bool
-	// PendingTips has the refs that earlier entries of a replayBatch have written to txn. No scan of view finds them.
+	// PendingTips has the refs that earlier entries of a replayBatch have written to Txn. No scan of View finds them.
 	PendingTips map[string]oid.ID
-	// Staged is set if txn commits that stage. No scan of view finds its writes either.
+	// Staged is set if Txn commits that stage. No scan of View finds its writes either.
 	Staged *StagedPush
-	// recordReadCount counts the calls of ledger.GetRecord.
+	// recordReadCount counts the calls of Ledger.GetRecord.
 	recordReadCount int
 	// MayReadLinks caches RequireMigration.
 	MayReadLinks bool
-	// trunks are those of the scopes that ledger.GetScope has returned.
+	// trunks are those of the scopes that Ledger.GetScope has returned.
 	trunks []trunk
 	// IsBlockedLease caches findBlockedLeases for the request's scope.
 	IsBlockedLease map[string]bool

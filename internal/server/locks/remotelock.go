@@ -149,7 +149,7 @@ func (s *Service) ServeLockEvaluation(writer http.ResponseWriter, httpRequest *h
 	_ = gob.NewEncoder(writer).Encode(&result) // The caller notices a short reply.
 }
 
-// prepareCommand is update for a writer that returns the command instead of committing it.
+// prepareCommand is Evaluator.Update for a writer that returns the command instead of committing it.
 func (s *Service) prepareCommand(ctx context.Context, request evaluation.Request, evaluate func(*evaluation.Session) error) (command []byte, err error) {
 	err = s.Evaluator.SupplyNeeds(ctx, &request, func() (err error) {
 		command, err = s.Database.PrepareCommand(ctx, func(txn *state.Txn) error {

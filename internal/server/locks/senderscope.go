@@ -16,6 +16,9 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// Git LFS names a branch's upstream, or a name that the server may know as another branch or not at all.
+// The credential helper therefore adds api.Sender.NewBranch, whose scope ChooseScope decides.
+
 // describeSenderBranch returns the registration of sender.NewBranch, without its base revision.
 func describeSenderBranch(sender api.Sender) api.RegisterBranchRequest {
 	unpushed := api.RegisterBranchRequest{Name: sender.NewBranch, BranchesAtBase: sender.BranchesAtBase}

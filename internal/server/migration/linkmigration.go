@@ -12,6 +12,11 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// State formats 1 and 2 have links without their moves, and formats up to 4 lack the links of sidecars. The leader stores
+// both, one repository at a time, and then sets Scope.RecordsMoves and Scope.GroupsSidecars. Until then no request reads
+// a record of that repository through the chain rule, so its links do not change. The markers are replicated state, so a
+// restored backup is migrated like any other.
+
 // migrationBatchSize bounds the links that one command of the migration writes.
 const migrationBatchSize = 2_000
 

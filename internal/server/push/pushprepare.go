@@ -15,6 +15,10 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// A push has three steps. Preparation waits for the LFS stores and the peers, and holds no view
+// meanwhile. Evaluation (pushattempt.go) reads one view and local objects, and is repeated after
+// a conflict. The commit replicates a pack that is too large for the log, and proposes the command.
+
 // PreparedObjects is the result of a push's preparation. It also serves the
 // merge of a submit, which introduces no other blob.
 type PreparedObjects struct {
@@ -114,7 +118,7 @@ func (s *Service) readSmallLFSObjects(ctx context.Context, repository string, p 
 	results, targets := make([]bool, len(ids)), make([]string, len(ids))
 	needed := make([]evaluation.LFSContent, len(ids))
 	for index, id := range ids {
-		needed[index] = evaluation.LFSContent{Id: id, MaxSize: lfspointer.MaxConflictSize}
+		needed[index] = evaluation.LFSContent{ID: id, MaxSize: lfspointer.MaxConflictSize}
 	}
 	err := s.Evaluator.FetchLFSContents(ctx, repository, needed, func(index int, text []byte) {
 		results[index] = lfspointer.HasConflictMarkers(text)

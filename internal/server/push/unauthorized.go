@@ -22,7 +22,7 @@ func GetUnauthorizedKey(current *evaluation.Session, commit *object.Commit) stat
 	return current.Keys.UnauthorizedCommit(fmt.Sprintln(commit.Author.Email, commit.Author.Time.Unix(), subject))
 }
 
-// RefuseUnauthorizedCommits applies history.RefuseUnauthorizedCommits to the new commits of each branch in p.plan.
+// RefuseUnauthorizedCommits applies the function RefuseUnauthorizedCommits to the new commits of each branch in p.plan.
 func (p *Attempt) refuseUnauthorizedCommits(objects *evaluation.History, rules chain.Rules) error {
 	if _, exists := objects.Keys.UnauthorizedCommitMarker().Get(objects.Reader); !exists {
 		return nil

@@ -15,10 +15,6 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// Every push asks whether any scope has accepted its commits, and a repository gains a scope with
-// each release and each rescue. So a scope's commits are indexed, and only the few scopes without that
-// index are asked: the default one, those that began with a long history, and those of state format 1.
-
 // maxIndexedCommitCount is the number of new commits up to which a push creates indexed scopes.
 const maxIndexedCommitCount = 20_000
 

@@ -21,7 +21,7 @@ const PrivatePrefix = api.BranchRefPrefix + api.PrivateBranchPrefix
 func IsPrivate(refName string) bool { return strings.HasPrefix(refName, PrivatePrefix) }
 
 const (
-// TagPrefix precedes a tag's name in its ref name.
+	// TagPrefix precedes a tag's name in its ref name.
 	TagPrefix            = "refs/tags/"
 	RemoteTrackingPrefix = "refs/remotes/"
 )

@@ -178,8 +178,5 @@ func FindDivergedNamesake(current *evaluation.Session, name, scope string) *api.
 	return nil
 }
 
-// Git LFS names a branch's upstream, or a name that the server may know as another branch or not at all.
-// The credential helper therefore adds api.Sender.NewBranch, whose scope ChooseScope decides.
-
 // DetachedName is the value of api.Sender.NewBranch for a detached HEAD.
 const DetachedName = "HEAD"

@@ -12,6 +12,10 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// A user can learn of a lock from a reply other than its grant's: a repeated request, a refusal, a read or the feed.
+// The lock must then outlast the withdrawal of that grant (withdraw.go). A replica without a
+// majority cannot ensure that, so it omits the lock.
+
 // OmitWithdrawableLocks returns files without those for which isWithdrawable is true.
 func (s *Service) OmitWithdrawableLocks(current *evaluation.Session, files iter.Seq[*state.VersionedFile]) iter.Seq[*state.VersionedFile] {
 	return slices.Values(slices.DeleteFunc(slices.Collect(files), func(file *state.VersionedFile) bool {
@@ -19,7 +23,7 @@ func (s *Service) OmitWithdrawableLocks(current *evaluation.Session, files iter.
 	}))
 }
 
-// QueryLocks is query for a reply that may show the caller their own locks.
+// QueryLocks is evaluation.Query for a reply that may show the caller their own locks.
 func QueryLocks[Reply any](
 	ctx context.Context, s *Service, request evaluation.Request, read func(*evaluation.Session) (Reply, error),
 ) (reply Reply, isStale bool, err error) {

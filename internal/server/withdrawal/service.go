@@ -32,7 +32,7 @@ func (s *Service) Start(directory string) {
 	s.Background.Go(s.runWithdrawals)
 }
 
-// RecordStaleListing notes that the caller of current is shown its view, without the locks for which IsWithdrawable is true.
+// RecordStaleListing notes that the caller of current is shown its view, without the locks for which isWithdrawable is true.
 func (s *Service) RecordStaleListing(current *evaluation.Session) {
 	s.abandoned.recordStaleListing(GetLockOwner(current.Request), current.View.GetSequence())
 }

@@ -46,7 +46,7 @@ func ListAdvisedCommands(diverged api.DivergedRef) (commands []string) {
 var ReplicaOfUser = map[string]string{"alice": "a", "bob": "b", "carol": "c"}
 
 const (
-// HarborMap, CastleMap and Script are the paths of SeedRepository.
+	// HarborMap, CastleMap and Script are the paths of SeedRepository.
 	HarborMap = "Maps/Harbor.umap"
 	CastleMap = "Maps/Castle.umap"
 	Script    = "Source/game.txt"
