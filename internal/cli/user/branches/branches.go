@@ -108,7 +108,9 @@ func findNamedBranch(ctx context.Context, repo *gitrepo.Repository, server *conn
 }
 
 // findParentBranch completes unpushed.BranchesAtBase, and returns a pushed branch of the scope that it would join.
-func findParentBranch(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, unpushed *api.RegisterBranchRequest) (parent api.Branch, isStale bool, err error) {
+func findParentBranch(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, unpushed *api.RegisterBranchRequest,
+) (parent api.Branch, isStale bool, err error) {
 	if base, parseError := oid.Parse(unpushed.BaseRevision); parseError == nil && unpushed.Parent == "" {
 		if unpushed.BranchesAtBase, err = history.ListBranchesAt(ctx, repo, base, unpushed.Name); err != nil {
 			return parent, false, err
@@ -192,7 +194,9 @@ func FetchBranch(ctx context.Context, repo *gitrepo.Repository, server *connecti
 
 // FetchTip is FetchBranch without a round trip, for a revision of branch that the replica has just given.
 // FetchBranch also finds the provisional pushes of a cut-off replica.
-func FetchTip(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch, revision string, otherCommits ...oid.ID) (trackingTip oid.ID, err error) {
+func FetchTip(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch, revision string, otherCommits ...oid.ID,
+) (trackingTip oid.ID, err error) {
 	server.FollowReplica()
 	if revision == "" {
 		return oid.Zero, nil

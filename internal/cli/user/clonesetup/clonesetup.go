@@ -136,7 +136,8 @@ func RefuseUnsupportedPushURL(origin *remote.Remote, remoteName string) error {
 		return nil
 	}
 	return advice.Refuse(refusal.CodeUsage, "Remote "+remoteName+" has a push URL that is not HTTP, which failover cannot serve.",
-		advice.NewRemedy("Make it a remote of its own, and push to that separately", advice.Script{{"git", "remote", "add", "--", remoteName + "-mirror", pushURL}}, advice.Script{{"git", "config", "--fixed-value", "--unset-all", "remote." + remoteName + ".pushurl", pushURL}}, advice.Run("git causal setup")))
+		advice.NewRemedy("Make it a remote of its own, and push to that separately", advice.Script{{"git", "remote", "add", "--", remoteName + "-mirror", pushURL}}, advice.Script{{"git", "config", "--fixed-value", "--unset-all", "remote." + remoteName + ".pushurl", pushURL}},
+			advice.Run("git causal setup")))
 }
 
 // SignIn returns credentials that the server accepts, and completes origin's replicas.

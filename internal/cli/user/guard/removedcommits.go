@@ -18,7 +18,9 @@ import (
 )
 
 // RefuseRemovedCommits refuses to submit commit if that would bring back commits which a forced push removed from branch.
-func RefuseRemovedCommits(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, commit oid.ID, options commandline.SubmitOptions) error {
+func RefuseRemovedCommits(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, commit oid.ID, options commandline.SubmitOptions,
+) error {
 	if branch.Name == api.DefaultBranch || branch.Tip == "" || repo.TrackingTip.IsZero() {
 		return nil
 	}

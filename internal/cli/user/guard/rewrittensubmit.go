@@ -30,7 +30,9 @@ func RefuseRewrittenSubmit(ctx context.Context, repo *gitrepo.Repository, branch
 }
 
 // refuseDroppedCommit asks what to do about landed, a commit that branch keeps and that the submitted commit does not descend from.
-func refuseDroppedCommit(ctx context.Context, repo *gitrepo.Repository, branch api.Branch, landed, commit oid.ID, options commandline.SubmitOptions, reasons ...string) error {
+func refuseDroppedCommit(
+	ctx context.Context, repo *gitrepo.Repository, branch api.Branch, landed, commit oid.ID, options commandline.SubmitOptions, reasons ...string,
+) error {
 	lines := append(advice.Message{describeDroppedCommits(branch, history.DroppedCommits{Tip: landed}) + " Nothing was pushed."}, reasons)
 	lines = append(lines, newMergeRemedy(options.BuildCommand()))
 	// A squash of HEAD onto landed would publish a withheld carry, or repeat the pushed commits that landed lacks.

@@ -38,7 +38,9 @@ func ReadLocalCarries(ctx context.Context, repo *gitrepo.Repository, server *con
 }
 
 // ReadCarries returns the carries in the history of tip, without changes.
-func ReadCarries(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch api.Branch, tip oid.ID) (LocalCarries, error) {
+func ReadCarries(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch api.Branch, tip oid.ID,
+) (LocalCarries, error) {
 	local := LocalCarries{Branch: branch, IsHeld: map[filekey.Key]bool{}}
 	var err error
 	local.History, err = carry.NewStore(repo).ReadHistory(ctx, tip, repo.SharedBase)
@@ -79,7 +81,9 @@ func (l LocalCarries) IsOnlyCarried(key filekey.Key) bool {
 }
 
 // RemoveCarriedFiles deletes from edits the files of a local branch whose only change is a carry.
-func RemoveCarriedFiles(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch string, edits *UnpushedEdits) error {
+func RemoveCarriedFiles(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, branch string, edits *UnpushedEdits,
+) error {
 	if len(edits.IsCommitted) == 0 {
 		return nil
 	}

@@ -391,7 +391,8 @@ func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error
 	}
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"You have deleted "+refusal.DescribePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
-		advice.NewRemedy("Take that edit first, and then delete it again", advice.Run("git restore --").WithPathspecs(slices.Concat(blocked.Paths, sidecars)...), options.BuildCommand()))
+		advice.NewRemedy("Take that edit first, and then delete it again",
+			advice.Run("git restore --").WithPathspecs(slices.Concat(blocked.Paths, sidecars)...), options.BuildCommand()))
 }
 
 // listDeletedSidecars returns the committed sidecars of owners that are not on disk, and not themselves in owners.

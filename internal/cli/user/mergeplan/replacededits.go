@@ -13,7 +13,9 @@ import (
 )
 
 // GroupForeignHeads returns those of paths whose head another user has pushed to another branch.
-func GroupForeignHeads(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, paths []string) (linksource.SourcePaths, error) {
+func GroupForeignHeads(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, paths []string,
+) (linksource.SourcePaths, error) {
 	statuses, _, err := filestate.CheckFiles(ctx, server, reporter, api.Branch{Name: repo.Branch}, connection.GetBaseRevision(repo), sliceutil.MapSlice(paths, api.EncodePath))
 	sources := linksource.SourcePaths{}
 	for index, status := range statuses {

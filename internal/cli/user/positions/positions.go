@@ -45,7 +45,9 @@ func (q *PositionQuery) AddVirtualCommit(files []trees.File, parents ...oid.ID) 
 
 // FindPositions returns one answer per path. The server places unpushed commits by
 // checking a description of them as it would check their push to the current branch.
-func FindPositions(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, query PositionQuery) ([]api.FilePositions, error) {
+func FindPositions(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, query PositionQuery,
+) ([]api.FilePositions, error) {
 	if len(query.Paths) == 0 {
 		return nil, nil
 	}

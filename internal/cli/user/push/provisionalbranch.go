@@ -15,7 +15,9 @@ import (
 
 // GetBranchAfterFailure is GetBranch after a push has ended in failure. It also returns, without a scope,
 // a branch that only a provisional push has created.
-func GetBranchAfterFailure(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, name string, failure error) (branch api.Branch, isStale bool, err error) {
+func GetBranchAfterFailure(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, name string, failure error,
+) (branch api.Branch, isStale bool, err error) {
 	branch, isStale, err = server.GetBranch(ctx, name)
 	if api.GetCode(failure) == api.CodeRefMoved && branches.IsUnpushedBranch(branch, err) {
 		if tip := fetchTipIfListed(ctx, repo, server, name); !tip.IsZero() {

@@ -74,7 +74,9 @@ func findMissingPush(ctx context.Context, repo *gitrepo.Repository, store *local
 // RefuseRescueOfRewrittenBranch refuses to rescue the files of rescued while HEAD lacks the last push. It allows a rescue
 // that the advised merge would itself ask for: of an unpushed edit that conflicts or whose lock it cannot take,
 // or of a file of uncommitted that is in its way.
-func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, rescued, uncommitted changeset.LocalFiles) error {
+func RefuseRescueOfRewrittenBranch(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, rescued, uncommitted changeset.LocalFiles,
+) error {
 	pushed, err := findMissingPush(ctx, repo, store)
 	if err != nil || pushed.IsZero() {
 		return err
@@ -100,7 +102,8 @@ func RefuseRescueOfRewrittenBranch(ctx context.Context, repo *gitrepo.Repository
 		return err
 	}
 	return advice.Refuse(refusal.CodeLocalEdits, describeMissingPush(repo, pushed),
-		advice.NewRemedy("Merge the pushed commits, and then rescue", advice.Run("git causal merge"), advice.Run("git causal rescue", sliceutil.MapSlice(rescued.ListPaths(), repo.GetRelativePath)...)))
+		advice.NewRemedy("Merge the pushed commits, and then rescue", advice.Run("git causal merge"),
+			advice.Run("git causal rescue", sliceutil.MapSlice(rescued.ListPaths(), repo.GetRelativePath)...)))
 }
 
 // FindRebaseRefusal returns the refusal of a rescue in an unfinished rebase whose HEAD lacks the last push, or nil.

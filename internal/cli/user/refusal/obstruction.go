@@ -65,5 +65,6 @@ func RefuseUnfilteredFiles(cause *checkout.UnfilteredError, consequence string) 
 	for _, path := range paths {
 		lines = append(lines, FormatAttributesAdvice(GetOwnAttributesPath(path), lfsfiles.FormatAttributesPattern(path)+" "+lfsfiles.LFSAttributes))
 	}
-	return advice.Refuse(CodeLocalEdits, append(lines, advice.NewRemedy("Then try again", advice.Run("git add --").WithPathspecs(sliceutil.ListDistinct(sliceutil.MapSlice(paths, GetOwnAttributesPath))...), advice.Run("git causal download"))))
+	return advice.Refuse(CodeLocalEdits, append(lines, advice.NewRemedy("Then try again",
+		advice.Run("git add --").WithPathspecs(sliceutil.ListDistinct(sliceutil.MapSlice(paths, GetOwnAttributesPath))...), advice.Run("git causal download"))))
 }

@@ -113,7 +113,8 @@ func (r VersionReader) refuseAmbiguousVersion(namedPath string, candidates []str
 
 // findPosition places a mergeable file at api.OffChain.
 func (r VersionReader) findPosition(ctx context.Context, commit oid.ID, filePath string) (_ api.Position, isMergeable bool, _ error) {
-	files, err := positions.FindPositions(ctx, r.Sources.repo, r.Sources.server, r.Sources.reporter, positions.PositionQuery{Scope: r.Scope, Paths: []string{filePath}, Commits: []oid.ID{commit}})
+	files, err := positions.FindPositions(ctx, r.Sources.repo, r.Sources.server, r.Sources.reporter,
+		positions.PositionQuery{Scope: r.Scope, Paths: []string{filePath}, Commits: []oid.ID{commit}})
 	if err != nil || files[0].IsMergeable {
 		return api.Position{Index: api.OffChain}, err == nil, err
 	}

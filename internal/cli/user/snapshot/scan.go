@@ -190,7 +190,8 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 		}
 	}
 	// The user may have changed an attributes file in order to convert the files below it.
-	isChangedAttributes := pathspec.MatchFiles(ListChangedPaths(slices.Collect(maps.Values(changes)), func(change Change) bool { return path.Base(change.Path) == gitattr.FileName }))
+	isChangedAttributes := pathspec.MatchFiles(ListChangedPaths(slices.Collect(maps.Values(changes)),
+		func(change Change) bool { return path.Base(change.Path) == gitattr.FileName }))
 	for _, file := range unedited {
 		if file.ID != file.staged.ID && slices.ContainsFunc(lfsfiles.ListAttributesPaths([]string{file.Path}), func(path string) bool {
 			return isChangedAttributes(path) || index.Find(path).Mode == 0 && repo.IsOnDisk(path)

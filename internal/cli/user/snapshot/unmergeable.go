@@ -42,7 +42,8 @@ func findUnmergeableWith(ctx context.Context, repo *gitrepo.Repository, paths []
 	for _, path := range paths {
 		owner := filekey.GetGroupPath(path)
 		unmergeable[path] = isUnmergeable(path, hasBinaryContent) ||
-			owner != path && !attributesByPath[path].IsExempt() && !isDirectoryOnDisk(repo, owner) && isUnmergeable(owner, func(path string) bool { return IsBinaryOnDisk(repo, path) })
+			owner != path && !attributesByPath[path].IsExempt() && !isDirectoryOnDisk(repo, owner) && isUnmergeable(owner,
+				func(path string) bool { return IsBinaryOnDisk(repo, path) })
 	}
 	return unmergeable, err
 }

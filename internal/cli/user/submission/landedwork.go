@@ -13,7 +13,9 @@ import (
 
 // mergeSubmit returns the commit that lands commit on tip, the fetched tip of branch: a merge with the parents tip
 // and commit, or the one of them that contains the other. isStale is that of the reply with branch.
-func mergeSubmit(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, tip oid.ID) (_ oid.ID, err error) {
+func mergeSubmit(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, tip oid.ID,
+) (_ oid.ID, err error) {
 	// A fetched tip can be provisional even at a replica with a majority. This reply is stale until the replay ends.
 	if !isStale && tip.String() != branch.Tip {
 		var missing []api.BranchRevision

@@ -64,7 +64,9 @@ func (p *Planner) LandSubmission(ctx context.Context, submitted Submission, requ
 }
 
 // PreviewLanding returns the server's check of a submit of the last commit of query, which builds on oldTip, with PositionsReply.Unchosen.
-func PreviewLanding(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, query positions.PositionQuery, oldTip oid.ID, overwrites bool) (api.PositionsReply, error) {
+func PreviewLanding(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, query positions.PositionQuery, oldTip oid.ID, overwrites bool,
+) (api.PositionsReply, error) {
 	request, err := positions.BuildPositionsRequest(ctx, repo, query, oldTip)
 	if err != nil {
 		return api.PositionsReply{}, err
@@ -76,7 +78,9 @@ func PreviewLanding(ctx context.Context, repo *gitrepo.Repository, server *conne
 
 // omitChosenEdits returns those of edits, which are from PositionsReply.Unchosen, that are not named by
 // options.Land, published as a carry of submitted, or brought by a "git causal merge".
-func omitChosenEdits(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store, submitted Submission, options commandline.SubmitOptions, edits []*api.Refusal) (unchosen []*api.Refusal, _ error) {
+func omitChosenEdits(
+	ctx context.Context, repo *gitrepo.Repository, store *localstate.Store, submitted Submission, options commandline.SubmitOptions, edits []*api.Refusal,
+) (unchosen []*api.Refusal, _ error) {
 	selectors, err := selection.ParseSelectors(repo, options.Paths)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,9 @@ import (
 
 // mayRewindTrackingRef is gitrepo.Repository.MayRewind. A stale tip may only lack the commit of the remote-tracking
 // ref if the replica has recorded the forced update that removed it, after this clone's last push to branch.
-func mayRewindTrackingRef(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, branch string) (bool, error) {
+func mayRewindTrackingRef(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, branch string,
+) (bool, error) {
 	tip, tipError := repo.ResolveCommit(ctx, repo.GetTrackingRef(branch))
 	record, recordError := store.ReadPushRecord()
 	if err := cmp.Or(tipError, recordError); err != nil || tip.IsZero() {

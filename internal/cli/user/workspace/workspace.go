@@ -83,7 +83,9 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 }
 
 // FindCredentialsAndBase overlaps the two lookups, since a credential helper and a walk of the history can both be slow.
-func FindCredentialsAndBase(ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, given remote.Credentials, canPrompt bool) (credentials remote.Credentials, base oid.ID, err error) {
+func FindCredentialsAndBase(
+	ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, given remote.Credentials, canPrompt bool,
+) (credentials remote.Credentials, base oid.ID, err error) {
 	var lookups errgroup.Group
 	lookups.Go(func() (err error) { base, err = history.FindBaseRevision(ctx, repo); return err })
 	credentials, err = origin.FindCredentials(ctx, given, canPrompt)

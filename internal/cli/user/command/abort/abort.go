@@ -69,7 +69,9 @@ func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Con
 }
 
 // releaseMergeLocks releases locks after their merge was canceled, except those of edited files. Offline it queues the releases.
-func releaseMergeLocks(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, locks []api.Lock, result *Result) error {
+func releaseMergeLocks(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, locks []api.Lock, result *Result,
+) error {
 	if len(locks) == 0 {
 		return nil
 	}

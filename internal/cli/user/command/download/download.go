@@ -67,7 +67,9 @@ func renderDownload(w *output.TextWriter, result Result) {
 
 // Download checks out the directories that arguments name, replaces placeholders, and downloads what a switch to a followed branch needs.
 // It fails if a placeholder remains, so that a build can rely on its exit code.
-func Download(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, arguments []string) (lfscache.DownloadResult, error) {
+func Download(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, arguments []string,
+) (lfscache.DownloadResult, error) {
 	if _, err := lockledger.NewReconciler(repo, server, store, reporter).Connect(ctx); err != nil {
 		return lfscache.DownloadResult{}, err
 	}

@@ -49,7 +49,9 @@ func parseFile(repo *gitrepo.Repository, argument string) (string, error) {
 }
 
 // GetLog returns the chain of one file, across the branches of a scope, and the commits before it.
-func GetLog(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, argument, scope string) (ChainResult, error) {
+func GetLog(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, argument, scope string,
+) (ChainResult, error) {
 	path, err := parseFile(repo, argument)
 	if err != nil {
 		return ChainResult{}, err
@@ -93,7 +95,9 @@ func listEarlierCommits(ctx context.Context, repo *gitrepo.Repository, server *c
 	return append([]history.FileCommit{}, commits[:min(len(commits), MaxEarlierCommits)]...), err
 }
 
-func readChain(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, scope, path string) (_ ChainResult, err error) {
+func readChain(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, scope, path string,
+) (_ ChainResult, err error) {
 	result := ChainResult{Freshness: filestate.NewFreshness(time.Now(), false)}
 	isStale := false
 	if _, err = lockledger.NewReconciler(repo, server, store, reporter).Connect(ctx); err == nil || api.GetCode(err) == api.CodeNoQuorum {

@@ -44,7 +44,9 @@ func renderPrune(w *output.TextWriter, result lfscache.PruneResult) {
 }
 
 // Prune frees the disk space of LFS objects that the server can supply again.
-func Prune(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) (lfscache.PruneResult, error) {
+func Prune(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter,
+) (lfscache.PruneResult, error) {
 	if lfsfiles.GetLFSStore(repo).Directory != filepath.Join(repo.CommonDirectory, "lfs") {
 		return lfscache.PruneResult{}, advice.Refuse(refusal.CodeUsage,
 			"Nothing was deleted: other clones may keep unpushed edits in the directory of lfs.storage.")

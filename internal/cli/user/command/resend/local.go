@@ -159,7 +159,8 @@ func (r *resender) omitFromFollower(
 	if !refusal.IsObstructed(err) {
 		return err
 	}
-	remedy := advice.NewRemedy("Set those changes aside, and repeat the command", advice.Run("git stash --include-untracked"), advice.Run("git causal resend"), advice.Run("git stash pop"))
+	remedy := advice.NewRemedy("Set those changes aside, and repeat the command",
+		advice.Run("git stash --include-untracked"), advice.Run("git causal resend"), advice.Run("git stash pop"))
 	if _, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		remedy = advice.NewRemedy("Move your unpushed commits yourself, then repeat the command",
 			advice.Run("git rebase --onto", tip.String(), work.Commit.String(), follower))

@@ -43,7 +43,9 @@ func ListScopes(ctx context.Context, repo *gitrepo.Repository, server *connectio
 // CreateScope creates a scope by pushing its trunk, a branch that the server does
 // not have yet. trunk defaults to name. startPoint defaults to the local branch
 // trunk, or else to the base revision, which publishes nothing.
-func CreateScope(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, name, trunk, startPoint string) (api.Scope, error) {
+func CreateScope(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, name, trunk, startPoint string,
+) (api.Scope, error) {
 	created := api.Scope{Name: name, Trunk: cmp.Or(trunk, name)}
 	scopes, _, err := server.ListScopes(ctx)
 	if err != nil {

@@ -245,7 +245,9 @@ func (i *inspector) reportDiverged(ctx context.Context) error {
 }
 
 // selectFiles adds the user's locks in scope to the changed files, and applies arguments.
-func selectFiles(repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, locks []api.Lock, scope string, arguments []string) (changeset.LocalFiles, error) {
+func selectFiles(
+	repo *gitrepo.Repository, server *connection.Connection, files changeset.LocalFiles, locks []api.Lock, scope string, arguments []string,
+) (changeset.LocalFiles, error) {
 	for _, lock := range locks {
 		if lock.Scope == scope && lockset.IsUsersLock(server, &lock) {
 			files.Add(lock.Path)

@@ -206,7 +206,8 @@ func refuseUnmatched(ctx context.Context, repo *gitrepo.Repository, arguments []
 			return err
 		}
 		if !hasMatch {
-			return advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", advice.NewRemedy("List your changes", advice.Run("git causal status")))
+			return advice.Refuse(refusal.CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.",
+				advice.NewRemedy("List your changes", advice.Run("git causal status")))
 		}
 	}
 	return nil
