@@ -2,6 +2,7 @@ package commandline
 
 import (
 	"strings"
+	"time"
 	"unicode"
 
 	"causal.example/causal/api"
@@ -11,7 +12,7 @@ import (
 // BuildCommand returns the command that repeats the submit once its changes are committed.
 func (o SubmitOptions) BuildCommand() advice.Script {
 	command := advice.Run("git causal submit").WithFlag("--keep-locks", o.KeepLocks).WithFlag("--overwrite", o.Overwrite).
-		WithFlag("--overwrite-unseen", o.OverwriteUnseen).WithFlag("--land", o.Land)
+		WithFlag("--overwrite-unseen", o.OverwriteUnseen).WithFlag("--wait", o.Wait).WithFlag("--land", o.Land)
 	if o.Land {
 		return command.With("", o.Paths...)
 	}
@@ -39,6 +40,9 @@ type SubmitOptions struct {
 	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
 	// It chooses the unlanded edits in the user's commits that Paths select, or without Paths all of them.
 	Land bool
+	// Wait repeats the push until the statuses that a rule requires have succeeded, for at most Timeout if that is set.
+	Wait    bool
+	Timeout time.Duration
 }
 
 // BuildCommitCommand returns the command that repeats a submit that may not have committed yet.

@@ -53,7 +53,7 @@ func (p *Planner) landCommit(
 	commit := request.Commit
 	for attempt := 1; ; attempt++ {
 		replicaURL := p.server.GetReplicaURL()
-		revision, failure := p.Pusher.PushToBranch(ctx, branch, request)
+		revision, failure := p.pushWhenChecked(ctx, branch, request, options)
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
 			unknownOutcome = failure
 		}

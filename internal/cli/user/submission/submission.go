@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -46,6 +47,9 @@ type Planner struct {
 	manager *privatebranch.Manager
 	// Pusher lands the submission.
 	Pusher *push.Pusher
+
+	// waitDeadline is zero until a submit with a timeout first waits for a status.
+	waitDeadline time.Time
 }
 
 // NewPlanner does no I/O.

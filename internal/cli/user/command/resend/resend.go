@@ -233,7 +233,8 @@ func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, 
 	case api.CodeRefMoved:
 		delete(r.serverTips, branch)
 	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
-		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden:
+		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden,
+		api.CodeStatusPending, api.CodeStatusFailed:
 		r.obstacles[branch] = "the server refuses it now"
 	default:
 		if err != nil {

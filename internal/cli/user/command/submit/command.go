@@ -17,7 +17,7 @@ import (
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options commandline.SubmitOptions
 	command := &cobra.Command{
-		Use:   "submit [-m MESSAGE] [--land] [PATH...]",
+		Use:   "submit [-m MESSAGE] [--land] [--wait] [PATH...]",
 		Short: "Commit, push and release your locks in one step",
 		Long: `Push the current branch and release the locks of the pushed files.
 
@@ -28,7 +28,7 @@ edit of it. --land publishes it unedited: that of PATH, or of every file that yo
 A trunk also needs --land for another user's unlanded edit that stock Git has put into
 your commits, as by a squash.`,
 		RunE: invocation.WithResult(a, renderSubmit, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
-			options.Paths = paths
+			options.Paths, options.Wait = paths, options.Wait || options.Timeout > 0
 			result, err := newSubmitter(clone.Repo, clone.Server, clone.Store, clone.Reporter).Submit(ctx, options)
 			if err == nil && result.Revision == "" {
 				err = lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter).RefuseMissingWork(ctx)
@@ -41,6 +41,8 @@ your commits, as by a squash.`,
 	command.Flags().BoolVar(&options.Land, "land", false, "also publish files that you took and left unedited")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit")
 	command.Flags().BoolVar(&options.OverwriteUnseen, "overwrite-unseen", false, "let an edit replace a version that you never had")
+	command.Flags().BoolVar(&options.Wait, "wait", false, "wait for the commit statuses that a rule requires")
+	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")
 	return command
 }
 

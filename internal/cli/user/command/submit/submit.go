@@ -302,7 +302,8 @@ func (s *submitter) pushSubmission(
 	if err := keepEditedLocks(ctx, s.repo, plan, submitted.Local.Tip); err != nil {
 		return oid.Zero, err
 	}
-	plan.IsInPush = plan.IsInPush && s.pusher.UploadedCommit == submitted.Commit
+	// During a wait the user can edit the files again, so only the end of the submit can tell which locks to release.
+	plan.IsInPush = plan.IsInPush && !options.Wait && s.pusher.UploadedCommit == submitted.Commit
 	request = submitted.BuildPushRequest(plan.listPushOptions(options.Overwrite))
 	if !isCutOff && branch.Tip == connection.FormatID(s.repo.BaseRevision) {
 		request.KnownTip = s.repo.BaseRevision
