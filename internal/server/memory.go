@@ -52,7 +52,7 @@ func divideMemory(limit config.ByteSize) memoryBudget {
 
 // configureHeap applies the budget to the Go runtime until ctx ends. GOMEMLIMIT and GOGC take precedence.
 func (b memoryBudget) configureHeap(ctx context.Context) {
-	hugepages.AdviseHeap(b.goLimit)
+	go b.populateAhead(ctx, hugepages.AdviseHeap(b.goLimit))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.goLimit)
 		go b.keepHeadroom(ctx)
@@ -60,6 +60,19 @@ func (b memoryBudget) configureHeap(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(smallHeapGCPercent)
 		go adjustGCPercent(ctx)
+	}
+}
+
+// populateAhead keeps populateAheadBytes resident above a large heap, which will grow into them, until ctx ends.
+func (b memoryBudget) populateAhead(ctx context.Context, heap *hugepages.Range) {
+	const populateAheadBytes = 2 << 30
+	// The rest of goLimit is for the runtime's own memory.
+	maxBytes := b.goLimit / 10 * 9
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for timing.Sleep(ctx, limitUpdateInterval) {
+		if runtimemetrics.Read(samples); samples[0].Value.Uint64() >= largeHeapBytes {
+			heap.Populate(ctx, min(maxBytes, int64(samples[1].Value.Uint64())+populateAheadBytes))
+		}
 	}
 }
 
