@@ -44,6 +44,7 @@ func (s *Service) PushProvisionally(ctx context.Context, request evaluation.Requ
 	return s.ReportProvisionalPush(ctx, request, pushID, err, cause)
 }
 
+// JournalPush checks attempt against the local state, and returns once its entry in the journal is durable.
 func (s *Service) JournalPush(ctx context.Context, request evaluation.Request, attempt *push.Attempt) (pushID string, err error) {
 	if err := ctx.Err(); err != nil {
 		return "", err
