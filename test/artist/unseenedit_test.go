@@ -231,3 +231,16 @@ func TestSaveOverAPlaceholderIsRefusedAfterItsWorktreeIsRemoved(t *testing.T) {
 	linked.edit(crate, linked.ReadFile(crate)+" edited")
 	s.expectPushed("main", crate, "crate v1 edited")
 }
+
+// The sync's fetch brings the small blob of readme, which alone would suggest that the user has seen it.
+func TestStagedSaveOverASmallOmittedFileIsUnseenAfterASync(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithCloneOptions("alice", "--dir", "Props"), s.join("bob", "a")
+	bob.CommitFile(readme, "by bob\n")
+	bob.edit(crate, "crate v1")
+	alice.runCausal("lock", "--sync", crate)
+	alice.WriteFile(readme, "by alice\n")
+	alice.RunGit("add", "--sparse", readme)
+
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Edit"), "--overwrite-unseen")
+}

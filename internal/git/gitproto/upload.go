@@ -18,7 +18,10 @@ type UploadRequest struct {
 }
 
 // SmallBlobsFilter is the argument of a fetch that asks only for the blobs of fewer than SmallBlobLimit bytes, as LFS pointers are.
-const SmallBlobsFilter, SmallBlobLimit = "filter blob:limit=256", 256
+const (
+	SmallBlobsFilter = "filter blob:limit=256"
+	SmallBlobLimit   = 256
+)
 
 // FetchRequest summarizes a fetch, so that the server can answer it, or prepare
 // the repository before git upload-pack reads the same bytes.

@@ -149,7 +149,7 @@ func getCloneMarkerPath(repo *gitrepo.Repository) string {
 	return filepath.Join(repo.GitDirectory, "causal-clone.unfinished")
 }
 
-// MarkCheckoutUnfinished precedes CheckOutHead and its download.
+// MarkCheckoutUnfinished precedes FillWorkingTree and its download.
 func MarkCheckoutUnfinished(repo *gitrepo.Repository) error {
 	return os.WriteFile(getCloneMarkerPath(repo), nil, 0o666)
 }
@@ -172,9 +172,9 @@ func IsCheckoutUnfinished(ctx context.Context, repo *gitrepo.Repository) bool {
 	return false
 }
 
-// CheckOutHead fills the working tree of a clone whose checkout is unfinished. It
+// FillWorkingTree fills the working tree of a clone whose checkout is unfinished. It
 // returns a *BlockedError if a file that an earlier attempt left has other content.
-func CheckOutHead(ctx context.Context, repo *gitrepo.Repository) error {
+func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 	largeFiles, err := downloadHead(ctx, repo)
 	if err != nil {
 		return err

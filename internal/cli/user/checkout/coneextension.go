@@ -20,8 +20,8 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// CheckOutDirectories adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
-func CheckOutDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
+// ExtendCone adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
+func ExtendCone(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
 	if _, err := pathspec.ReadCone(ctx, repo); err != nil || !snapshot.IsSparse(repo) || len(directories) == 0 {
 		return err
 	}
@@ -130,7 +130,7 @@ func KeepNewDirectories(ctx context.Context, repo *gitrepo.Repository, base oid.
 		return err
 	}
 	// The cone then also has the files directly in their parents. Without those, as when offline, it stays as it is.
-	_ = CheckOutDirectories(ctx, repo, newDirectories)
+	_ = ExtendCone(ctx, repo, newDirectories)
 	return nil
 }
 
@@ -166,5 +166,5 @@ func KeepRespelledDirectories(ctx context.Context, repo *gitrepo.Repository, sou
 	if len(respelled) == 0 {
 		return nil
 	}
-	return CheckOutDirectories(ctx, repo, respelled)
+	return ExtendCone(ctx, repo, respelled)
 }

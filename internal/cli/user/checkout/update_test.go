@@ -123,9 +123,74 @@ func (c testClone) readFiles() map[string]string {
 func (c testClone) listGitChanges() map[string]bool {
 	isStaged := map[string]bool{}
 	for _, record := range gitcli.SplitFields(c.runGit("--no-optional-locks", "-c", "index.sparse=false", "status", "-z", "--no-renames", "--untracked-files=all")) {
-		isStaged[record[3:]] = isStaged[record[3:]] || !strings.Contains(" ?", record[:1])
+		isStaged[record[3:]] = isStaged[record[3:]] || record[0] != ' ' && record[0] != '?'
 	}
 	return isStaged
+}
+
+// checkUpdate compares the scan with Git's, and then the files after an update to a random commit with expectedFiles of that commit.
+func (c testClone) checkUpdate(expectedFiles []map[string]string) (hasChanges bool) {
+	t := c.t
+	repo, err := gitrepo.Open(t.Context(), c.git.Directory)
+	require.NoError(t, err)
+	changes, err := snapshot.ListChanges(t.Context(), repo)
+	require.NoError(t, err)
+	isStaged := map[string]bool{}
+	for _, change := range changes {
+		isStaged[change.Path] = isStaged[change.Path] || change.IsStaged
+	}
+	require.Equal(t, c.listGitChanges(), isStaged)
+	head, oldFiles, target := c.runGit("rev-parse", "HEAD"), c.readFiles(), c.random.IntN(len(c.commits))
+
+	err = MoveBranch(t.Context(), repo, c.commits[target])
+
+	expected := maps.Clone(expectedFiles[target])
+	if _, isBlocked := errors.AsType[*BlockedError](err); isBlocked && len(changes) > 0 {
+		expected = oldFiles
+	} else {
+		require.NoError(t, err)
+		head = c.commits[target].String()
+		for path := range c.listGitChanges() {
+			require.Contains(t, isStaged, path)
+		}
+		for path := range isStaged {
+			if expected[path] = oldFiles[path]; oldFiles[path] == "" {
+				delete(expected, path)
+			}
+		}
+	}
+	require.Equal(t, expected, c.readFiles())
+	require.Equal(t, head, c.runGit("rev-parse", "HEAD"))
+	return len(changes) > 0
+}
+
+// runRandomUpdates makes local changes before every second update.
+func (c testClone) runRandomUpdates() {
+	t := c.t
+	// Git's own checkouts are the reference.
+	var expectedFiles []map[string]string
+	for _, commit := range c.commits {
+		c.runGit("reset", "--hard", commit.String())
+		expectedFiles = append(expectedFiles, c.readFiles())
+	}
+	for step := range 10 {
+		for range step % 2 * (1 + c.random.IntN(2)) {
+			c.changeFile()
+			if c.random.IntN(3) == 0 {
+				c.runGit("add", "--sparse", "--all")
+			}
+		}
+		if hasChanges := c.checkUpdate(expectedFiles); !hasChanges {
+			require.NoError(t, c.git.Run(t.Context(), "diff-files", "--quiet"), "an entry lacks its file's stat data")
+			require.Equal(t, c.runGit("rev-parse", "HEAD:"), c.runGit("write-tree"))
+			continue
+		}
+		c.runGit("read-tree", "--empty")
+		for path := range c.readFiles() {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.git.Directory, strings.Split(path, "/")[0])))
+		}
+		c.runGit("reset", "--hard")
+	}
 }
 
 func TestScanAndUpdateAgreeWithGit(t *testing.T) {
@@ -140,61 +205,7 @@ func TestScanAndUpdateAgreeWithGit(t *testing.T) {
 				t.Parallel()
 				c := newTestClone(t, seed+uint64(len(name))<<8)
 				c.runGit(strings.Fields(command)...)
-				// Git's own checkouts are the reference.
-				var expectedFiles []map[string]string
-				for _, commit := range c.commits {
-					c.runGit("reset", "--hard", commit.String())
-					expectedFiles = append(expectedFiles, c.readFiles())
-				}
-				current := len(c.commits) - 1
-				for step := range 10 {
-					for range step % 2 * (1 + c.random.IntN(2)) {
-						c.changeFile()
-						if c.random.IntN(3) == 0 {
-							c.runGit("add", "--sparse", "--all")
-						}
-					}
-					repo, err := gitrepo.Open(t.Context(), c.git.Directory)
-					require.NoError(t, err)
-					changes, err := snapshot.ListChanges(t.Context(), repo)
-					require.NoError(t, err)
-					isStaged := map[string]bool{}
-					for _, change := range changes {
-						isStaged[change.Path] = isStaged[change.Path] || change.IsStaged
-					}
-					require.Equal(t, c.listGitChanges(), isStaged)
-					oldFiles, target := c.readFiles(), c.random.IntN(len(c.commits))
-
-					err = MoveBranch(t.Context(), repo, c.commits[target])
-
-					expected := maps.Clone(expectedFiles[target])
-					if _, isBlocked := errors.AsType[*BlockedError](err); isBlocked && len(changes) > 0 {
-						expected = oldFiles
-					} else {
-						require.NoError(t, err)
-						current = target
-						for path := range c.listGitChanges() {
-							require.Contains(t, isStaged, path)
-						}
-						for path := range isStaged {
-							if expected[path] = oldFiles[path]; oldFiles[path] == "" {
-								delete(expected, path)
-							}
-						}
-					}
-					require.Equal(t, expected, c.readFiles())
-					require.Equal(t, c.commits[current].String(), c.runGit("rev-parse", "HEAD"))
-					if len(changes) == 0 {
-						require.NoError(t, c.git.Run(t.Context(), "diff-files", "--quiet"), "an entry lacks its file's stat data")
-						require.Equal(t, c.runGit("rev-parse", "HEAD:"), c.runGit("write-tree"))
-						continue
-					}
-					c.runGit("read-tree", "--empty")
-					for path := range c.readFiles() {
-						require.NoError(t, os.RemoveAll(filepath.Join(c.git.Directory, strings.Split(path, "/")[0])))
-					}
-					c.runGit("reset", "--hard")
-				}
+				c.runRandomUpdates()
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package gittransfer
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -102,29 +103,6 @@ func FetchBlobs(ctx context.Context, repo *gitrepo.Repository, blobs []oid.ID) e
 	return runFetch(ctx, repo, WithProgress(repo).WithSetting("fetch.negotiationAlgorithm", "noop"), nil, blobs)
 }
 
-// PrefetchDifferences fetches the blobs that a checkout of differences writes. Git would start five processes for it.
-func PrefetchDifferences(ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference) {
-	if !canFetchDirectly(repo) {
-		return
-	}
-	// After any failure the checkout fetches them.
-	if files, err := selectCheckedOut(ctx, repo, differences); err == nil {
-		_ = FetchMissingBlobs(ctx, repo, files)
-	}
-}
-
-// selectCheckedOut returns the new versions in differences that are in the cone.
-func selectCheckedOut(ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference) ([]trees.File, error) {
-	cone, err := pathspec.ReadCone(ctx, repo)
-	var files []trees.File
-	for _, difference := range differences {
-		if difference.New.Mode.IsBlob() && cone.HasFile(difference.New.Path) {
-			files = append(files, difference.New)
-		}
-	}
-	return files, err
-}
-
 // ListCheckoutFiles returns the files in cone that a checkout of any of targets writes over one of source.
 // It reads each version of a directory once, however many targets have it.
 func ListCheckoutFiles(repo *gitrepo.Repository, cone pathspec.Cone, source oid.ID, targets ...oid.ID) ([]trees.File, error) {
@@ -132,18 +110,72 @@ func ListCheckoutFiles(repo *gitrepo.Repository, cone pathspec.Cone, source oid.
 	if err != nil {
 		return nil, err
 	}
-	walk := pathspec.CheckoutWalk{
-		Repo: repo, Cone: cone, IsSeen: map[trees.File]bool{}, SourceTrees: map[string]oid.ID{"": sourceTree},
+	walk := checkoutWalk{
+		repo: repo, cone: cone, isSeen: map[trees.File]bool{}, sourceTrees: map[string]oid.ID{"": sourceTree},
 	}
-	walk.IsSeen[trees.File{Mode: object.ModeTree, ID: sourceTree}] = true
+	walk.isSeen[trees.File{Mode: object.ModeTree, ID: sourceTree}] = true
 	for _, target := range targets {
 		tree, err := repo.Trees.GetRoot(target)
 		if err != nil {
 			return nil, err
 		}
-		if err := walk.VisitEntry(trees.File{Mode: object.ModeTree, ID: tree}); err != nil {
+		if err := walk.visitEntry(trees.File{Mode: object.ModeTree, ID: tree}); err != nil {
 			return nil, err
 		}
 	}
-	return walk.Files, nil
+	return walk.files, nil
+}
+
+// checkoutWalk is the state of ListCheckoutFiles.
+type checkoutWalk struct {
+	repo   *gitrepo.Repository
+	cone   pathspec.Cone
+	isSeen map[trees.File]bool
+	// sourceTrees has the source's directories whose entries are not in isSeen yet, by path.
+	sourceTrees map[string]oid.ID
+	files       []trees.File
+}
+
+func (w *checkoutWalk) visitEntry(entry trees.File) error {
+	if w.isSeen[entry] {
+		return nil
+	}
+	w.isSeen[entry] = true
+	if entry.Mode.IsBlob() {
+		w.files = append(w.files, entry)
+	}
+	if entry.Mode != object.ModeTree || (entry.Path != "" && !w.cone.HasDirectory(entry.Path)) {
+		return nil
+	}
+	source := trees.File{Path: entry.Path, ID: w.sourceTrees[entry.Path]}
+	delete(w.sourceTrees, entry.Path)
+	if err := visitChildren(w.repo, source, w.skipSourceEntry); err != nil {
+		return err
+	}
+	return visitChildren(w.repo, entry, w.visitEntry)
+}
+
+func (w *checkoutWalk) skipSourceEntry(entry trees.File) error {
+	w.isSeen[entry] = true
+	if entry.Mode == object.ModeTree {
+		w.sourceTrees[entry.Path] = entry.ID
+	}
+	return nil
+}
+
+// visitChildren bypasses the cache of readTree, which would keep every version of a wide directory.
+func visitChildren(repo *gitrepo.Repository, directory trees.File, visit func(trees.File) error) error {
+	if directory.ID.IsZero() {
+		return nil
+	}
+	content, err := repo.Objects.ReadTree(directory.ID)
+	for err == nil && len(content) > 0 {
+		entry, length, parseError := object.ParseTreeEntry(content)
+		if parseError != nil {
+			return fmt.Errorf("tree %s: %w", directory.ID, parseError)
+		}
+		content = content[length:]
+		err = visit(trees.NewChild(directory, entry))
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package pathspec
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,9 +13,6 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gitrepo/trees"
-	"causal.example/causal/internal/git/object"
-	"causal.example/causal/internal/git/oid"
 )
 
 // ErrSparsePatterns reports a sparse checkout that is not in cone mode.
@@ -76,60 +72,6 @@ func (c Cone) HasDirectory(directory string) bool {
 // HasFile reports whether a checkout writes the file at path.
 func (c Cone) HasFile(path string) bool {
 	return c.HasDirectory(gitrepo.GetParent(path)) || !strings.Contains(path, "/")
-}
-
-// CheckoutWalk is the state of ListCheckoutFiles.
-type CheckoutWalk struct {
-	Repo   *gitrepo.Repository
-	Cone   Cone
-	IsSeen map[trees.File]bool
-	// SourceTrees has the source's directories whose entries are not in isSeen yet, by path.
-	SourceTrees map[string]oid.ID
-	Files       []trees.File
-}
-
-func (w *CheckoutWalk) VisitEntry(entry trees.File) error {
-	if w.IsSeen[entry] {
-		return nil
-	}
-	w.IsSeen[entry] = true
-	if entry.Mode.IsBlob() {
-		w.Files = append(w.Files, entry)
-	}
-	if entry.Mode != object.ModeTree || (entry.Path != "" && !w.Cone.HasDirectory(entry.Path)) {
-		return nil
-	}
-	source := trees.File{Path: entry.Path, ID: w.SourceTrees[entry.Path]}
-	delete(w.SourceTrees, entry.Path)
-	if err := visitChildren(w.Repo, source, w.skipSourceEntry); err != nil {
-		return err
-	}
-	return visitChildren(w.Repo, entry, w.VisitEntry)
-}
-
-func (w *CheckoutWalk) skipSourceEntry(entry trees.File) error {
-	w.IsSeen[entry] = true
-	if entry.Mode == object.ModeTree {
-		w.SourceTrees[entry.Path] = entry.ID
-	}
-	return nil
-}
-
-// visitChildren bypasses the cache of readTree, which would keep every version of a wide directory.
-func visitChildren(repo *gitrepo.Repository, directory trees.File, visit func(trees.File) error) error {
-	if directory.ID.IsZero() {
-		return nil
-	}
-	content, err := repo.Objects.ReadTree(directory.ID)
-	for err == nil && len(content) > 0 {
-		entry, length, parseError := object.ParseTreeEntry(content)
-		if parseError != nil {
-			return fmt.Errorf("tree %s: %w", directory.ID, parseError)
-		}
-		content = content[length:]
-		err = visit(trees.NewChild(directory, entry))
-	}
-	return err
 }
 
 // ListEntriesOutside returns the files of index that are outside c and do not have the bit skip-worktree.

@@ -38,7 +38,7 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 		}
 		directories = append(directories, selector.Path)
 	}
-	return refusal.ExplainError(checkout.CheckOutDirectories(ctx, repo, directories))
+	return refusal.ExplainError(checkout.ExtendCone(ctx, repo, directories))
 }
 
 // DownloadContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.

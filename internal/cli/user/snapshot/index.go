@@ -61,11 +61,12 @@ func revealPresentFiles(repo *gitrepo.Repository, index *gitindex.Index) (_ *git
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				if statError != nil {
+				switch {
+				case statError != nil:
 					err = newStatError(entry.Path, statError)
-				} else if entry.Mode == object.ModeTree {
+				case entry.Mode == object.ModeTree:
 					pathsInDirectories = append(pathsInDirectories, entry.Path+".")
-				} else {
+				default:
 					present = append(present, *entry)
 					present[len(present)-1].SkipWorktree = false
 				}

@@ -110,6 +110,7 @@ func CommitInventory(ctx context.Context, repo *gitrepo.Repository, inventory In
 	return commit, nil
 }
 
+// IndexByPath returns the last of files at each path.
 func IndexByPath(files []trees.File) map[string]trees.File {
 	filesByPath := make(map[string]trees.File, len(files))
 	for _, file := range files {
@@ -118,6 +119,7 @@ func IndexByPath(files []trees.File) map[string]trees.File {
 	return filesByPath
 }
 
+// ListFilePaths returns the paths of files, in their order.
 func ListFilePaths(files []trees.File) []string {
 	paths := make([]string, len(files))
 	for index, file := range files {

@@ -48,6 +48,7 @@ func IsPlaceholder(repo *gitrepo.Repository, file trees.File) bool {
 	return IsPlaceholderIn(repo.GetWorktree(), file)
 }
 
+// IsPlaceholderIn is IsPlaceholder for the file in tree.
 func IsPlaceholderIn(tree worktree.Worktree, file trees.File) bool {
 	info, err := tree.Lstat(file.Path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {

@@ -24,10 +24,12 @@ const (
 	unfinishedWritesName = "causal-write.unfinished"
 )
 
+// NewWriteLock returns the lock that a write of the working tree holds.
 func NewWriteLock(repo *gitrepo.Repository) *flock.Flock {
 	return flock.New(filepath.Join(repo.GitDirectory, writeLockName), flock.SetPermissions(0o666))
 }
 
+// ReadUnfinishedWrites returns the trees whose files a killed command may have partly installed.
 func ReadUnfinishedWrites(repo *gitrepo.Repository) ([]oid.ID, error) {
 	content, err := os.ReadFile(filepath.Join(repo.GitDirectory, unfinishedWritesName))
 	if err != nil {
@@ -36,6 +38,7 @@ func ReadUnfinishedWrites(repo *gitrepo.Repository) ([]oid.ID, error) {
 	return oid.ParseAll(string(content))
 }
 
+// StoreUnfinishedWrites replaces that record. It omits a zero id.
 func StoreUnfinishedWrites(repo *gitrepo.Repository, trees []oid.ID) error {
 	path := filepath.Join(repo.GitDirectory, unfinishedWritesName)
 	if trees = slices.DeleteFunc(slices.Clone(trees), oid.ID.IsZero); len(trees) == 0 {

@@ -54,6 +54,7 @@ func (v unseenVersion) hasEdit(id oid.ID) bool {
 
 type unseenVersions map[worktree.Version]unseenVersion
 
+// GetVersion returns the key of file in the record of unseen versions.
 func GetVersion(file trees.File) worktree.Version {
 	return worktree.Version{Path: file.Path, ID: file.ID}
 }

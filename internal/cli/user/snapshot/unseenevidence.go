@@ -13,9 +13,11 @@ import (
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -285,10 +287,28 @@ func readConeOrAll(ctx context.Context, repo *gitrepo.Repository) (pathspec.Cone
 // isOmittedVersion reports whether the file on disk was saved over version, which the sparse checkout had omitted. Each of three
 // signs alone has other causes, so it requires two: a path outside the cone, no stat data in the index, and no content in the clone.
 func isOmittedVersion(repo *gitrepo.Repository, index *gitindex.Index, cone pathspec.Cone, version trees.File) bool {
+	if !IsSparse(repo) || !repo.IsOnDisk(version.Path) {
+		return false
+	}
 	entry := index.Find(version.Path)
 	isOutside, lacksStat := !cone.HasFile(version.Path), !IsCheckedOut(&entry) || entry.Stat.Modified.Seconds == 0
-	lacksContent := !repo.Objects.Has(version.ID) || lacksLFSObject(repo, version.ID)
-	return IsSparse(repo) && repo.IsOnDisk(version.Path) && (isOutside && lacksStat || lacksContent && (isOutside || lacksStat))
+	lacksContent := !repo.Objects.Has(version.ID) || lacksLFSObject(repo, version.ID) || wasOmittedSmallBlob(repo, version)
+	return isOutside && lacksStat || lacksContent && (isOutside || lacksStat)
+}
+
+// wasOmittedSmallBlob reports a version that the previous index omitted, and whose blob a blobless clone may have
+// only because a fetch brought it along with the LFS pointers.
+func wasOmittedSmallBlob(repo *gitrepo.Repository, version trees.File) bool {
+	content := ReadLocalPointer(repo, version.ID)
+	if _, isPointer := lfspointer.Parse(content); isPointer || content == nil || len(content) >= gitproto.SmallBlobLimit || !gittransfer.IsBlobless(repo) {
+		return false
+	}
+	previous, err := repo.GetWorktree().ReadIndexSnapshot(repo.Index)
+	if err != nil {
+		return false
+	}
+	entry, _ := previous.LookUp(version.Path, repo.Objects.ReadTree) // A failure gives no entry.
+	return entry.SkipWorktree && entry.ID == version.ID
 }
 
 // lacksLFSObject reports whether the clone has blob, which is a pointer, and not its object.

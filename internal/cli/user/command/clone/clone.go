@@ -127,7 +127,7 @@ func checkOutHead(ctx context.Context, repo *gitrepo.Repository) error {
 		return err
 	}
 	repo.Config = config
-	return checkout.CheckOutHead(ctx, repo)
+	return checkout.FillWorkingTree(ctx, repo)
 }
 
 // cloneHistory makes a clone without a checkout.
