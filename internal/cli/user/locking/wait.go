@@ -29,6 +29,8 @@ const (
 	turnRenewalInterval = 3 * time.Second
 	// leaveTimeout limits the attempt to leave the queue, whose entries also lapse.
 	leaveTimeout = 2 * time.Second
+	// grantedLeaveTimeout applies after a grant, when the server is known to be reachable.
+	grantedLeaveTimeout = 10 * time.Second
 )
 
 // waitAndLock continues after a lock request that returned err. If the timeout
@@ -69,14 +71,11 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 			job.result.Locks, err = l.RequestLocks(ctx, job.request)
 			err = l.syncAndLock(ctx, job, err)
 		}
-		// A renewal that raced with the grant has queued the user again.
-		if hasRenewed := stopRenewal(); hasRenewed && err == nil {
-			leaveQueue(ctx, l.server, queue)
-		}
+		stopRenewal(err == nil)
 	}
 	// A grant leaves the queues of the locked files only.
 	if err != nil || len(job.result.Locks) < len(job.request.Paths) {
-		leaveQueue(ctx, l.server, queue)
+		leaveQueue(ctx, l.server, queue, leaveTimeout)
 	}
 	return err
 }
@@ -141,26 +140,36 @@ func describeWait(reply api.QueueReply) string {
 	return fmt.Sprintf("%s You are number %d in the queue.", message, reply.WaitersAhead+1)
 }
 
-func startTurnRenewal(ctx context.Context, server *connection.Connection, queue api.QueueRequest) (stop func() (hasRenewed bool)) {
-	ctx, cancel := context.WithCancel(ctx)
+// startTurnRenewal keeps the user's turn until stop. After a grant, stop waits for the reply to a renewal in flight, and then leaves
+// the queue. A renewal that followed the grant has queued the user again, which would reserve the files after their release.
+func startTurnRenewal(ctx context.Context, server *connection.Connection, queue api.QueueRequest) (stop func(isGranted bool)) {
+	requestContext, cancelRequest := context.WithCancel(ctx)
+	sleepContext, cancelSleep := context.WithCancel(requestContext)
 	done := make(chan bool)
 	go func() {
 		hasRenewed := false
-		for timing.Sleep(ctx, turnRenewalInterval) {
+		for timing.Sleep(sleepContext, turnRenewalInterval) {
 			hasRenewed = true
 			// A turn that is lost shows as a refusal of the lock request.
-			_, _ = server.WaitInQueue(ctx, queue)
+			_, _ = server.WaitInQueue(requestContext, queue)
 		}
 		done <- hasRenewed
 	}()
-	return func() bool {
-		cancel()
-		return <-done
+	return func(isGranted bool) {
+		cancelSleep()
+		defer time.AfterFunc(grantedLeaveTimeout, cancelRequest).Stop()
+		if !isGranted {
+			cancelRequest()
+		}
+		if hasRenewed := <-done; hasRenewed && isGranted {
+			leaveQueue(ctx, server, queue, grantedLeaveTimeout)
+		}
+		cancelRequest()
 	}
 }
 
-func leaveQueue(ctx context.Context, server *connection.Connection, queue api.QueueRequest) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+func leaveQueue(ctx context.Context, server *connection.Connection, queue api.QueueRequest, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	queue.Leave = true
 	_, _ = server.WaitInQueue(ctx, queue)
