@@ -41,6 +41,17 @@ So a long walk without a commit graph is no faster than Git's. The gain is in th
 | This layer, and the token read directly; one run | 345 | 1,065 | 1,990 |
 | The scan in Go; no index read after a command that wrote none; one round of reads in `unlock`, which examines only the locked files; one scan in `status`. Three runs | 129 to 153 | 230 to 307 | 682 to 957 |
 
+Three alternating runs at a load of 154 to 162, with the concurrent directory reads below:
+
+| | Before | After | Target | Processes |
+|---|---|---|---|---|
+| `lock` | 366 to 393 ms | 145 to 167 ms | 111 ms: not shown | 4 |
+| `unlock` | 1,196 to 1,239 | 250 to 278 | 300 | 4 |
+| `status` | 2,203 to 2,277 | 647 to 802 | 500: not shown | 7 in `causal-bench clients` |
+
+Under such a load, `curl` took 106 to 114 ms for one request of 84 ms. `lock` uses about 55 ms of CPU, with no hot spot. `status` uses about 1.7 s on up to 32 goroutines,
+of which 84% is for one `lstat` per file and the directory reads. No run on an idle machine was possible.
+
 **Wrong guess.** I expected the processes to be most of `lock`'s time. They were noise. A trace showed 290 ms after the grant, in which the command read
 the index three times to record placeholders. That record only has to follow a write of the index, as the hook does.
 
