@@ -48,16 +48,6 @@ func QuotePaths(paths ...string) string {
 	return strings.Join(words, " ")
 }
 
-// QuotePathspecs is like QuotePaths for a command of Git itself, which would
-// otherwise take a path for a pattern that starts at the current directory.
-func QuotePathspecs(paths ...string) string {
-	pathspecs := make([]string, len(paths))
-	for index, path := range paths {
-		pathspecs[index] = ":(top,literal)" + path
-	}
-	return QuotePaths(pathspecs...)
-}
-
 // quotePath returns path as one shell word that no program takes for an option.
 func quotePath(path string) string {
 	if strings.HasPrefix(path, "-") {

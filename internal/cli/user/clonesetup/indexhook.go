@@ -43,7 +43,7 @@ func RunIndexHook(ctx context.Context, reporter notice.Reporter) error {
 // RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
 func RecordIndex(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter) {
 	// Without a write of the index, Git would not have run the hook either. Reading a large index costs more than the rest of a lock.
-	if !repo.GetWorktree().IsSnapshotCurrent() || snapshot.HasUnseenVersions(repo.CommonDirectory) {
+	if !repo.GetWorktree().IsSnapshotCurrent() || snapshot.HasUnmaterializedVersions(repo.CommonDirectory) {
 		_ = snapshot.RecordIndex(ctx, repo)
 	}
 	_ = overrideLaterLFSURLs(ctx, repo, reporter)

@@ -201,11 +201,6 @@ func ReadServerRef(ctx context.Context, repo *gitrepo.Repository, ref string) (o
 	return oid.Zero, err
 }
 
-// HasObject reports whether the clone has the commit or tag id. It downloads nothing.
-func HasObject(ctx context.Context, repo *gitrepo.Repository, id oid.ID) bool {
-	return ctx.Err() == nil && repo.Objects.Has(id)
-}
-
 // WriteTrackingRef updates the remote-tracking ref of branch as Git does after an accepted push of commit.
 func WriteTrackingRef(ctx context.Context, repo *gitrepo.Repository, branch string, commit oid.ID) error {
 	return repo.Git.Run(ctx, "update-ref", "-m", history.PushReflogSubject, repo.GetTrackingRef(branch), commit.String())

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	unseenCause = "you saved over a placeholder, outside the directories that you checked out, or before a merge that conflicted there"
+	unmaterializedCause = "you saved over a placeholder, outside the directories that you checked out, or before a merge that conflicted there"
 	// overwriteUnseenKey is the setting that does for "git push" what --overwrite-unseen does for a submit.
 	overwriteUnseenKey = "causal.overwriteunseen"
 )
@@ -54,25 +54,25 @@ func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock)
 	return nil
 }
 
-// RefuseUnseenEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.
-func RefuseUnseenEdits(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changedPaths []string, tip oid.ID) error {
+// RefuseUnmaterializedEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.
+func RefuseUnmaterializedEdits(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changedPaths []string, tip oid.ID) error {
 	if options.OverwriteUnseen {
 		return nil
 	}
-	paths, err := snapshot.ListUnseenEdits(ctx, repo, changedPaths, tip)
+	paths, err := snapshot.ListUnmaterializedEdits(ctx, repo, changedPaths, tip)
 	if len(paths) == 0 {
 		return err
 	}
 	options.OverwriteUnseen = true
-	return refuseUnseenPaths(repo, paths, nil, options.BuildCommitCommand())
+	return refuseUnmaterializedPaths(repo, paths, nil, options.BuildCommitCommand())
 }
 
-// RefuseUnseenPush is RefuseUnseenEdits for a "git push" of refspec.
-func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, refspec string) error {
+// RefuseUnmaterializedPush is RefuseUnmaterializedEdits for a "git push" of refspec.
+func RefuseUnmaterializedPush(ctx context.Context, config gitcli.Config, remoteName, refspec string) error {
 	source, refName, _ := strings.Cut(refspec, ":")
 	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
-	mayHaveUnseen := config.Get("core.sparsecheckout") == "true" || snapshot.HasUnseenVersions(os.Getenv("GIT_DIR"))
-	if source == "" || !isBranch || !mayHaveUnseen || os.Getenv(worktree.SkipVariable) != "" || config.Get(overwriteUnseenKey) == "true" {
+	mayHaveUnmaterialized := config.Get("core.sparsecheckout") == "true" || snapshot.HasUnmaterializedVersions(os.Getenv("GIT_DIR"))
+	if source == "" || !isBranch || !mayHaveUnmaterialized || os.Getenv(worktree.SkipVariable) != "" || config.Get(overwriteUnseenKey) == "true" {
 		return nil
 	}
 	repo, err := gitrepo.Open(ctx, "")
@@ -83,7 +83,7 @@ func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, ref
 	if err != nil || repo.Remote != remoteName {
 		return err
 	}
-	paths, err := snapshot.ListUnseenEdits(ctx, repo, nil, commit)
+	paths, err := snapshot.ListUnmaterializedEdits(ctx, repo, nil, commit)
 	if len(paths) == 0 {
 		return err
 	}
@@ -91,13 +91,13 @@ func RefuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, ref
 	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != repo.Branch {
 		rescuePrefix = advice.Run("git switch", branch)
 	}
-	return refuseUnseenPaths(repo, paths, rescuePrefix,
+	return refuseUnmaterializedPaths(repo, paths, rescuePrefix,
 		advice.Run("git -c", overwriteUnseenKey+"=true", "push", remoteName, refspec))
 }
 
-func refuseUnseenPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand advice.Script) error {
+func refuseUnmaterializedPaths(repo *gitrepo.Repository, paths []string, rescuePrefix, overwriteCommand advice.Script) error {
 	return advice.Refuse(refusal.CodeLocalEdits,
-		"Your edit lacks the content of "+refusal.DescribePaths(paths)+": "+unseenCause+". Nothing was pushed.",
+		"Your edit lacks the content of "+refusal.DescribePaths(paths)+": "+unmaterializedCause+". Nothing was pushed.",
 		advice.NewRemedy("Save your version, and return to the branch's",
 			rescuePrefix, advice.Run("git causal rescue", sliceutil.MapSlice(paths, repo.GetRelativePath)...)),
 		advice.NewRemedy("Or, to replace that content on purpose", overwriteCommand))
@@ -123,7 +123,7 @@ func MarkPlaceholders(ctx context.Context, repo *gitrepo.Repository, reports []f
 	for _, file := range placeholders {
 		placeholderPaths = append(placeholderPaths, file.Path)
 	}
-	overwrittenPaths, err := snapshot.ListUnseenEdits(ctx, repo, editedPaths, repo.Head)
+	overwrittenPaths, err := snapshot.ListUnmaterializedEdits(ctx, repo, editedPaths, repo.Head)
 	isPlaceholder, isOverwritten := pathspec.MatchFiles(placeholderPaths), pathspec.MatchFiles(overwrittenPaths)
 	for index := range reports {
 		switch report := &reports[index]; {
@@ -135,7 +135,7 @@ func MarkPlaceholders(ctx context.Context, repo *gitrepo.Repository, reports []f
 			}
 		case isOverwritten(report.Path):
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
-			report.Problem = "Your edit lacks the file's content: " + unseenCause + "."
+			report.Problem = "Your edit lacks the file's content: " + unmaterializedCause + "."
 			report.NextCommand = advice.Run("git causal rescue", repo.GetRelativePath(report.Path))
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// RecordEditsBeforeSetup records the unseen versions that were replaced while the clone had no index hook.
-// Staging has erased the index's evidence, so it takes each edit for unseen that no fact proves to be based on its version.
+// RecordEditsBeforeSetup records the unmaterialized versions that were replaced while the clone had no index hook.
+// Staging has erased the index's evidence, so it takes each edit for unmaterialized that no fact proves to be based on its version.
 func RecordEditsBeforeSetup(ctx context.Context, repo *gitrepo.Repository) error {
 	if repo.Head.IsZero() {
 		return nil
@@ -26,7 +26,7 @@ func RecordEditsBeforeSetup(ctx context.Context, repo *gitrepo.Repository) error
 	if err != nil || len(found) == 0 {
 		return err
 	}
-	return updateUnseenVersions(repo, func(versions unseenVersions) error {
+	return updateUnmaterializedVersions(repo, func(versions unmaterializedVersions) error {
 		maps.Copy(found, versions)
 		maps.Copy(versions, found)
 		return nil
@@ -35,7 +35,7 @@ func RecordEditsBeforeSetup(ctx context.Context, repo *gitrepo.Repository) error
 
 // findEditsOfAbsentContent returns the versions that a staged or unpushed edit replaces outside
 // the sparse checkout, or whose LFS object the clone lacks.
-func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (unseenVersions, error) {
+func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (unmaterializedVersions, error) {
 	staged, err := lfsfiles.ListStagedFiles(ctx, repo, repo.GitDirectory)
 	if err != nil {
 		return nil, err
@@ -48,10 +48,10 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 		return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 || edit.New.ID == edit.Old.ID
 	})
 	cone, err := readConeOrAll(ctx, repo)
-	found := unseenVersions{}
+	found := unmaterializedVersions{}
 	for _, edit := range edits {
 		if !cone.HasFile(edit.Old.Path) || lacksLFSObject(repo, edit.Old.ID) {
-			found[GetVersion(edit.Old)] = unseenVersion{EditID: edit.New.ID}
+			found[GetVersion(edit.Old)] = unmaterializedVersion{EditID: edit.New.ID}
 		}
 	}
 	return found, err
@@ -59,7 +59,7 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 
 // addUnrecordedResolutions adds the incoming version of each unmergeable file that an unpushed merge gives new content.
 // That content may be an uncommitted edit from before the merge, which Git has left in place at the conflict.
-func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, versions unseenVersions) error {
+func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, versions unmaterializedVersions) error {
 	merges, err := history.ListUnpushedMerges(ctx, repo, repo.Head)
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, ver
 	return nil
 }
 
-func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID, paths []string, versions unseenVersions) error {
+func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID, paths []string, versions unmaterializedVersions) error {
 	commit, err := repo.Objects.ReadCommit(merge)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func addResolutions(ctx context.Context, repo *gitrepo.Repository, merge oid.ID,
 			return err
 		}
 		if merged, incoming := files[0], files[1]; isUnmergeable[path] && !merged.IsAbsent() && !incoming.IsAbsent() {
-			versions[GetVersion(incoming)] = unseenVersion{EditID: merged.ID, IsSeen: true}
+			versions[GetVersion(incoming)] = unmaterializedVersion{EditID: merged.ID, IsSeen: true}
 		}
 	}
 	return nil

@@ -29,11 +29,11 @@ func RecordReplacedMoves(repo *gitrepo.Repository, placeholders []lfsfiles.Point
 			sources = append(sources, GetVersion(GetFile(entry)))
 		}
 	}
-	return updateUnseenVersions(repo, func(versions unseenVersions) error {
+	return updateUnmaterializedVersions(repo, func(versions unmaterializedVersions) error {
 		for _, source := range sources {
-			// followUnseenVersions drops a record with a zero EditID while the index has its version. No file has a commit's id.
+			// followUnmaterializedVersions drops a record with a zero EditID while the index has its version. No file has a commit's id.
 			if versions[source].EditID.IsZero() {
-				versions[source] = unseenVersion{EditID: repo.Head, IsSeen: true}
+				versions[source] = unmaterializedVersion{EditID: repo.Head, IsSeen: true}
 			}
 		}
 		return nil

@@ -9,28 +9,28 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-func TestRecordOfAnUnseenVersionFollowsItsPath(t *testing.T) {
+func TestRecordOfAnUnmaterializedVersionFollowsItsPath(t *testing.T) {
 	asset, edit, later := oid.ID{1}, oid.ID{2}, oid.ID{3}
-	unseen, seen := unseenVersion{EditID: edit}, unseenVersion{EditID: edit, IsSeen: true}
+	unmaterialized, seen := unmaterializedVersion{EditID: edit}, unmaterializedVersion{EditID: edit, IsSeen: true}
 	for name, test := range map[string]struct {
-		recorded   unseenVersion
+		recorded   unmaterializedVersion
 		state      pathState
 		hasContent bool
-		expected   *unseenVersion
+		expected   *unmaterializedVersion
 	}{
-		"saved again":                    {unseen, pathState{stagedID: asset, isSaved: true, savedID: later, isOnDisk: true}, false, &unseenVersion{EditID: later}},
-		"content checked out":            {unseen, pathState{stagedID: asset, isOnDisk: true}, false, &seen},
-		"placeholder checked out":        {seen, pathState{stagedID: asset, isOnDisk: true, isPlaceholder: true}, false, &unseen},
+		"saved again":                    {unmaterialized, pathState{stagedID: asset, isSaved: true, savedID: later, isOnDisk: true}, false, &unmaterializedVersion{EditID: later}},
+		"content checked out":            {unmaterialized, pathState{stagedID: asset, isOnDisk: true}, false, &seen},
+		"placeholder checked out":        {seen, pathState{stagedID: asset, isOnDisk: true, isPlaceholder: true}, false, &unmaterialized},
 		"new edit of the content":        {seen, pathState{stagedID: asset, isSaved: true, savedID: later, isOnDisk: true}, false, &seen},
-		"old edit back from a stash":     {seen, pathState{stagedID: asset, isSaved: true, savedID: edit, isOnDisk: true}, false, &unseen},
-		"edit staged":                    {unseen, pathState{stagedID: edit, isOnDisk: true}, false, &unseen},
-		"second save after a commit":     {unseen, pathState{stagedID: edit, isSaved: true, savedID: later, isOnDisk: true}, false, &unseenVersion{EditID: edit, LaterIDs: later.String() + " "}},
-		"deleted placeholder restored":   {unseenVersion{}, pathState{stagedID: asset, isOnDisk: true, isPlaceholder: true}, false, nil},
-		"deleted":                        {unseen, pathState{}, false, &unseen},
-		"move undone, with real content": {unseen, pathState{}, true, &seen},
+		"old edit back from a stash":     {seen, pathState{stagedID: asset, isSaved: true, savedID: edit, isOnDisk: true}, false, &unmaterialized},
+		"edit staged":                    {unmaterialized, pathState{stagedID: edit, isOnDisk: true}, false, &unmaterialized},
+		"second save after a commit":     {unmaterialized, pathState{stagedID: edit, isSaved: true, savedID: later, isOnDisk: true}, false, &unmaterializedVersion{EditID: edit, LaterIDs: later.String() + " "}},
+		"deleted placeholder restored":   {unmaterializedVersion{}, pathState{stagedID: asset, isOnDisk: true, isPlaceholder: true}, false, nil},
+		"deleted":                        {unmaterialized, pathState{}, false, &unmaterialized},
+		"move undone, with real content": {unmaterialized, pathState{}, true, &seen},
 	} {
 		key := worktree.Version{Path: "a.umap", ID: asset}
-		versions, expected := unseenVersions{key: test.recorded}, unseenVersions{}
+		versions, expected := unmaterializedVersions{key: test.recorded}, unmaterializedVersions{}
 		if test.expected != nil {
 			expected[key] = *test.expected
 		}

@@ -74,7 +74,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 		}
 	}
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
-		return guard.RefuseUnseenPush(ctx, config, remoteName, refspec)
+		return guard.RefuseUnmaterializedPush(ctx, config, remoteName, refspec)
 	})
 	if err == nil && len(result.FetchedTips) > 0 {
 		clonesetup.OverrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)

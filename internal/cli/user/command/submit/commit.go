@@ -80,7 +80,7 @@ func (s *submitter) commitForSubmit(ctx context.Context, options commandline.Sub
 		return err
 	}
 	selectedChanges := slices.DeleteFunc(slices.Clone(changes), func(change snapshot.Change) bool { return !isSelected(change.Path) })
-	if err := guard.RefuseUnseenEdits(ctx, s.repo, options, sliceutil.MapSlice(selectedChanges, guard.GetChangedPath), oid.Zero); err != nil {
+	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selectedChanges, guard.GetChangedPath), oid.Zero); err != nil {
 		return err
 	}
 	if err := guard.RefuseCorruptions(ctx, s.repo, options, selectedChanges); err != nil {

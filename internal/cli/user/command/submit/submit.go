@@ -281,13 +281,13 @@ func (s *submitter) pushSubmission(
 	if err := guard.RefuseRemovedCommits(ctx, s.repo, s.server, branch, request.Commit, options); err != nil {
 		return oid.Zero, explainOfflineSubmit(err, options)
 	}
-	if err := guard.RefuseUnseenEdits(ctx, s.repo, options, nil, s.repo.Head); err != nil {
+	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, nil, s.repo.Head); err != nil {
 		return oid.Zero, err
 	}
 	if err := guard.RefuseUnpushedSubmodules(ctx, s.repo, submitted.Commit, options); err != nil {
 		return oid.Zero, err
 	}
-	// A wider cone would hide the unseen edits.
+	// A wider cone would hide the unmaterialized edits.
 	if err := checkout.KeepNewDirectories(ctx, s.repo, s.repo.BaseRevision, added); err != nil {
 		return oid.Zero, err
 	}

@@ -8,11 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"causal.example/causal/internal/cli/user/gitrepo/objectdb"
-	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/oid"
 )
 
 // ReadFunc returns the content of the attributes file at a path from the root, or nil if there is none.
@@ -56,17 +53,6 @@ func getSystemFilePath() string {
 		prefix = filepath.Dir(prefix)
 	}
 	return filepath.Join(prefix, "etc", "gitattributes")
-}
-
-// ReadFromTree returns the attributes files of the tree root. A partial clone fetches those that it lacks.
-func ReadFromTree(objects *objectdb.DB, store *trees.Store, root oid.ID) ReadFunc {
-	return func(filePath string) ([]byte, error) {
-		file, err := store.LookUpExact(root, filePath)
-		if err != nil || !file.Mode.IsRegular() {
-			return nil, err
-		}
-		return objects.ReadBlob(file.ID)
-	}
 }
 
 // ReadFromDisk returns the attributes files of the working tree root, which apply when Git stores a file.

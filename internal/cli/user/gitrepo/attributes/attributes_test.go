@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/objectdb"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/gittest"
 )
 
@@ -41,7 +42,7 @@ func TestRandomAttributesEqualThoseOfGit(t *testing.T) {
 		repository.Run("config", "core.ignoreCase", fmt.Sprint(random.IntN(2)))
 		config, err := repository.Git.ReadConfig(t.Context())
 		require.NoError(t, err)
-		readFile := attributes.ReadFromDisk(repository.GetPath(""), attributes.ReadFromTree(db, trees.New(db), root))
+		readFile := attributes.ReadFromDisk(repository.GetPath(""), readFromTree(db, trees.New(db), root))
 		resolver, err := attributes.NewResolver(config, repository.GetPath(""), repository.GetPath(".git"), readFile, names...)
 		require.NoError(t, err)
 		for _, path := range paths {
@@ -57,5 +58,16 @@ func TestRandomAttributesEqualThoseOfGit(t *testing.T) {
 			}
 			require.Equal(t, gitcli.SplitFields(repository.Run(append(append([]string{"check-attr", "-z"}, names...), "--", path)...)), actual)
 		}
+	}
+}
+
+// readFromTree returns the attributes files of the tree root.
+func readFromTree(objects *objectdb.DB, store *trees.Store, root oid.ID) attributes.ReadFunc {
+	return func(filePath string) ([]byte, error) {
+		file, err := store.LookUpExact(root, filePath)
+		if err != nil || !file.Mode.IsRegular() {
+			return nil, err
+		}
+		return objects.ReadBlob(file.ID)
 	}
 }

@@ -24,20 +24,20 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// A version is unseen if its content was never on disk: the file was a placeholder, was outside the sparse checkout,
+// A version is unmaterialized if its content was never on disk: the file was a placeholder, was outside the sparse checkout,
 // or had an uncommitted edit that Git left in place when a merge conflicted there.
 // The index shows that only until the file is staged or stashed, so a save over such a version is recorded.
 
 const (
-	// unseenName is a file in the Git directory with the gob encoding of unseenVersions.
-	unseenName = "causal-unseen.1"
-	// unseenCopiesName is a directory in the common directory with a copy of that file for each linked worktree.
+	// unmaterializedName is a file in the Git directory with the gob encoding of unmaterializedVersions.
+	unmaterializedName = "causal-unseen.1"
+	// unmaterializedCopiesName is a directory in the common directory with a copy of that file for each linked worktree.
 	// "git worktree remove" deletes the original, although the commits of that worktree remain.
-	unseenCopiesName = "causal-unseen-copies.1"
+	unmaterializedCopiesName = "causal-unseen-copies.1"
 )
 
-// unseenVersion is what is known of a version that the user has saved over.
-type unseenVersion struct {
+// unmaterializedVersion is what is known of a version that the user has saved over.
+type unmaterializedVersion struct {
 	// EditID is the newest known content of the edit that replaced it.
 	EditID oid.ID
 	// IsSeen reports that its content was on disk after that edit, so that only EditID and LaterIDs lack it.
@@ -48,19 +48,19 @@ type unseenVersion struct {
 }
 
 // hasEdit reports whether id is a recorded content that lacks the version.
-func (v unseenVersion) hasEdit(id oid.ID) bool {
+func (v unmaterializedVersion) hasEdit(id oid.ID) bool {
 	return !id.IsZero() && (v.EditID == id || strings.Contains(v.LaterIDs, id.String()))
 }
 
-type unseenVersions map[worktree.Version]unseenVersion
+type unmaterializedVersions map[worktree.Version]unmaterializedVersion
 
-// GetVersion returns the key of file in the record of unseen versions.
+// GetVersion returns the key of file in the record of unmaterialized versions.
 func GetVersion(file trees.File) worktree.Version {
 	return worktree.Version{Path: file.Path, ID: file.ID}
 }
 
-func readUnseenVersions(path string) (unseenVersions, error) {
-	stored := unseenVersions{}
+func readUnmaterializedVersions(path string) (unmaterializedVersions, error) {
+	stored := unmaterializedVersions{}
 	content, err := os.ReadFile(path)
 	// An empty file, as a crash can leave on a file system that ignores syncs, has no record that a refusal could protect.
 	if err == nil && len(content) > 0 {
@@ -80,40 +80,40 @@ func FindCommonDirectory(gitDirectory string) string {
 	return gitDirectory
 }
 
-// getUnseenCopyPath returns "" in the main worktree. The name has the worktree's creation time, since Git reuses the names of removed ones.
-func getUnseenCopyPath(repo *gitrepo.Repository) string {
+// getUnmaterializedCopyPath returns "" in the main worktree. The name has the worktree's creation time, since Git reuses the names of removed ones.
+func getUnmaterializedCopyPath(repo *gitrepo.Repository) string {
 	info, err := os.Stat(filepath.Join(repo.GitDirectory, "commondir"))
 	if err != nil {
 		return ""
 	}
 	name := fmt.Sprint(filepath.Base(repo.GitDirectory), "-", info.ModTime().UnixNano(), ".gob")
-	return filepath.Join(FindCommonDirectory(repo.GitDirectory), unseenCopiesName, name)
+	return filepath.Join(FindCommonDirectory(repo.GitDirectory), unmaterializedCopiesName, name)
 }
 
-// listUnseenRecords returns the paths of the existing records of all worktrees, even removed ones, in the clone of gitDirectory.
-func listUnseenRecords(gitDirectory string) []string {
+// listUnmaterializedRecords returns the paths of the existing records of all worktrees, even removed ones, in the clone of gitDirectory.
+func listUnmaterializedRecords(gitDirectory string) []string {
 	commonDirectory := FindCommonDirectory(gitDirectory)
-	paths := []string{filepath.Join(commonDirectory, unseenName)}
+	paths := []string{filepath.Join(commonDirectory, unmaterializedName)}
 	linked, _ := os.ReadDir(filepath.Join(commonDirectory, "worktrees")) // It is absent without linked worktrees.
 	for _, entry := range linked {
-		paths = append(paths, filepath.Join(commonDirectory, "worktrees", entry.Name(), unseenName))
+		paths = append(paths, filepath.Join(commonDirectory, "worktrees", entry.Name(), unmaterializedName))
 	}
-	copies, _ := os.ReadDir(filepath.Join(commonDirectory, unseenCopiesName)) // It is absent until a linked worktree has a record.
+	copies, _ := os.ReadDir(filepath.Join(commonDirectory, unmaterializedCopiesName)) // It is absent until a linked worktree has a record.
 	for _, entry := range copies {
 		if filepath.Ext(entry.Name()) == ".gob" { // Any other is a temporary file.
-			paths = append(paths, filepath.Join(commonDirectory, unseenCopiesName, entry.Name()))
+			paths = append(paths, filepath.Join(commonDirectory, unmaterializedCopiesName, entry.Name()))
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return !worktree.MayExist(err) })
 }
 
 // addEditsOfOtherWorktrees adds the contents that other worktrees have recorded, since their commits may be checked out here.
-func addEditsOfOtherWorktrees(repo *gitrepo.Repository, versions unseenVersions) error {
-	for _, path := range listUnseenRecords(repo.GitDirectory) {
-		if path == filepath.Join(repo.GitDirectory, unseenName) || path == getUnseenCopyPath(repo) {
+func addEditsOfOtherWorktrees(repo *gitrepo.Repository, versions unmaterializedVersions) error {
+	for _, path := range listUnmaterializedRecords(repo.GitDirectory) {
+		if path == filepath.Join(repo.GitDirectory, unmaterializedName) || path == getUnmaterializedCopyPath(repo) {
 			continue
 		}
-		others, err := readUnseenVersions(path)
+		others, err := readUnmaterializedVersions(path)
 		if err != nil {
 			return err
 		}
@@ -130,15 +130,15 @@ func addEditsOfOtherWorktrees(repo *gitrepo.Repository, versions unseenVersions)
 	return nil
 }
 
-// updateUnseenVersions runs change under a lock, and stores its changes.
-func updateUnseenVersions(repo *gitrepo.Repository, change func(unseenVersions) error) error {
-	path := filepath.Join(repo.GitDirectory, unseenName)
+// updateUnmaterializedVersions runs change under a lock, and stores its changes.
+func updateUnmaterializedVersions(repo *gitrepo.Repository, change func(unmaterializedVersions) error) error {
+	path := filepath.Join(repo.GitDirectory, unmaterializedName)
 	fileLock := flock.New(path+".lock", flock.SetPermissions(0o666))
 	if err := fileLock.Lock(); err != nil {
 		return err
 	}
 	defer fileLock.Close()
-	stored, err := readUnseenVersions(path)
+	stored, err := readUnmaterializedVersions(path)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func updateUnseenVersions(repo *gitrepo.Repository, change func(unseenVersions) 
 	if err := gob.NewEncoder(&encoded).Encode(versions); err != nil {
 		return err
 	}
-	if copyPath := getUnseenCopyPath(repo); copyPath != "" {
+	if copyPath := getUnmaterializedCopyPath(repo); copyPath != "" {
 		if err := cmp.Or(os.MkdirAll(filepath.Dir(copyPath), 0o777), atomicfile.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
 			return err
 		}
@@ -158,27 +158,27 @@ func updateUnseenVersions(repo *gitrepo.Repository, change func(unseenVersions) 
 	return atomicfile.WriteFile(path, encoded.Bytes(), 0o666)
 }
 
-// HasUnseenVersions reports whether a worktree in the clone of gitDirectory has recorded an unseen version. It starts no process.
-func HasUnseenVersions(gitDirectory string) bool {
-	return len(listUnseenRecords(gitDirectory)) > 0
+// HasUnmaterializedVersions reports whether a worktree in the clone of gitDirectory has recorded an unmaterialized version. It starts no process.
+func HasUnmaterializedVersions(gitDirectory string) bool {
+	return len(listUnmaterializedRecords(gitDirectory)) > 0
 }
 
 // ConfirmReplacement records that the user has chosen to replace the committed versions of replaced, seen or not.
 func ConfirmReplacement(repo *gitrepo.Repository, replaced Inventory) error {
-	return updateUnseenVersions(repo, func(versions unseenVersions) error {
+	return updateUnmaterializedVersions(repo, func(versions unmaterializedVersions) error {
 		for _, file := range replaced.Files {
 			if !file.Committed.IsAbsent() {
-				versions[GetVersion(file.Committed)] = unseenVersion{IsSeen: true}
+				versions[GetVersion(file.Committed)] = unmaterializedVersion{IsSeen: true}
 			}
 		}
 		return nil
 	})
 }
 
-// ListUnseenEdits returns the paths at which a change in changedPaths, or an unpushed commit of the user up to tip, replaces an
-// unseen version. tip may be zero.
-func ListUnseenEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths []string, tip oid.ID) (paths []string, _ error) {
-	versions, err := recordUnseenVersions(ctx, repo)
+// ListUnmaterializedEdits returns the paths at which a change in changedPaths, or an unpushed commit of the user up to tip, replaces an
+// unmaterialized version. tip may be zero.
+func ListUnmaterializedEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths []string, tip oid.ID) (paths []string, _ error) {
+	versions, err := recordUnmaterializedVersions(ctx, repo)
 	if err != nil {
 		return nil, err
 	}
@@ -193,9 +193,9 @@ func ListUnseenEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths
 	if err != nil {
 		return nil, err
 	}
-	paths = versions.listUnseenMoves(edits)
+	paths = versions.listUnmaterializedMoves(edits)
 	edits = slices.DeleteFunc(edits, func(edit trees.Difference) bool { return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 })
-	resolvedPaths, err := listUnseenResolutions(ctx, repo, tip, versions)
+	resolvedPaths, err := listUnmaterializedResolutions(ctx, repo, tip, versions)
 	if err != nil {
 		return nil, err
 	}
@@ -205,29 +205,29 @@ func ListUnseenEdits(ctx context.Context, repo *gitrepo.Repository, changedPaths
 	if err := cmp.Or(indexError, err); err != nil {
 		return nil, err
 	}
-	omitted := unseenVersions{}
+	omitted := unmaterializedVersions{}
 	for _, edit := range edits {
 		key := GetVersion(edit.Old)
 		if _, isKnown := ownVersions[key]; !isKnown && isOmittedVersion(repo, index, cone, edit.Old) {
-			omitted[key] = unseenVersion{EditID: edit.New.ID}
+			omitted[key] = unmaterializedVersion{EditID: edit.New.ID}
 			versions[key] = omitted[key]
 		}
-		if versions.isUnseenBy(key, edit.New.ID) {
+		if versions.isUnmaterializedBy(key, edit.New.ID) {
 			paths = append(paths, edit.Old.Path)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(paths))),
-		updateUnseenVersions(repo, func(stored unseenVersions) error { maps.Copy(stored, omitted); return nil })
+		updateUnmaterializedVersions(repo, func(stored unmaterializedVersions) error { maps.Copy(stored, omitted); return nil })
 }
 
-// isUnseenBy reports whether the author of the content editID never had the version replaced. editID is zero if it is not staged.
-func (v unseenVersions) isUnseenBy(replaced worktree.Version, editID oid.ID) bool {
+// isUnmaterializedBy reports whether the author of the content editID never had the version replaced. editID is zero if it is not staged.
+func (v unmaterializedVersions) isUnmaterializedBy(replaced worktree.Version, editID oid.ID) bool {
 	version, isKnown := v[replaced]
 	return isKnown && (!version.IsSeen || version.hasEdit(editID))
 }
 
-// listUnseenMoves returns both paths of each move in changes whose file was saved over an unseen version, before or after the move.
-func (v unseenVersions) listUnseenMoves(changes []trees.Difference) (paths []string) {
+// listUnmaterializedMoves returns both paths of each move in changes whose file was saved over an unmaterialized version, before or after the move.
+func (v unmaterializedVersions) listUnmaterializedMoves(changes []trees.Difference) (paths []string) {
 	deletedPaths, createdPaths, createdFiles := map[oid.ID]string{}, map[oid.ID]string{}, map[string]trees.File{}
 	for _, change := range changes {
 		if change.New.Mode == 0 {
@@ -238,11 +238,11 @@ func (v unseenVersions) listUnseenMoves(changes []trees.Difference) (paths []str
 	}
 	for key, version := range v {
 		source := deletedPaths[key.ID]
-		if created, isCreated := createdFiles[key.Path]; source != "" && isCreated && v.isUnseenBy(key, created.ID) {
+		if created, isCreated := createdFiles[key.Path]; source != "" && isCreated && v.isUnmaterializedBy(key, created.ID) {
 			paths = append(paths, source, created.Path)
 		} else if source == key.Path && !version.EditID.IsZero() && createdPaths[version.EditID] != "" {
 			paths = append(paths, source, createdPaths[version.EditID])
-		} else if source == key.Path && version == (unseenVersion{}) && createdPaths[key.ID] == "" {
+		} else if source == key.Path && version == (unmaterializedVersion{}) && createdPaths[key.ID] == "" {
 			paths = append(paths, listPossibleDestinations(source, createdFiles, deletedPaths)...)
 		}
 	}
@@ -263,8 +263,8 @@ func listPossibleDestinations(source string, createdFiles map[string]trees.File,
 	return append(paths, source)
 }
 
-// listUnseenResolutions returns the paths at which an unpushed merge up to tip replaces one of versions with its recorded edit.
-func listUnseenResolutions(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, versions unseenVersions) (paths []string, _ error) {
+// listUnmaterializedResolutions returns the paths at which an unpushed merge up to tip replaces one of versions with its recorded edit.
+func listUnmaterializedResolutions(ctx context.Context, repo *gitrepo.Repository, tip oid.ID, versions unmaterializedVersions) (paths []string, _ error) {
 	if tip.IsZero() || len(versions) == 0 {
 		return nil, nil
 	}

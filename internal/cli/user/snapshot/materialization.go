@@ -25,17 +25,17 @@ import (
 // The sizes of an LFS pointer without extensions are in this range.
 const minPointerSize, maxPointerSize = 126, 144
 
-// RecordIndex notes the edits of unseen versions, and then takes the snapshot that shows what a later staged edit replaces.
+// RecordIndex notes the edits of unmaterialized versions, and then takes the snapshot that shows what a later staged edit replaces.
 func RecordIndex(ctx context.Context, repo *gitrepo.Repository) error {
-	if _, err := recordUnseenVersions(ctx, repo); err != nil {
+	if _, err := recordUnmaterializedVersions(ctx, repo); err != nil {
 		return err
 	}
 	return repo.GetWorktree().SnapshotIndex()
 }
 
-// recordUnseenVersions updates this worktree's record from one read of the index, and returns it.
-func recordUnseenVersions(ctx context.Context, repo *gitrepo.Repository) (recorded unseenVersions, _ error) {
-	err := updateUnseenVersions(repo, func(versions unseenVersions) error {
+// recordUnmaterializedVersions updates this worktree's record from one read of the index, and returns it.
+func recordUnmaterializedVersions(ctx context.Context, repo *gitrepo.Repository) (recorded unmaterializedVersions, _ error) {
+	err := updateUnmaterializedVersions(repo, func(versions unmaterializedVersions) error {
 		index, err := ReadIndex(repo)
 		if err != nil {
 			return err
@@ -45,7 +45,7 @@ func recordUnseenVersions(ctx context.Context, repo *gitrepo.Repository) (record
 			return err
 		}
 		versions.advance(states, hasContent)
-		for _, add := range []func(context.Context, *gitrepo.Repository, *gitindex.Index, unseenVersions) error{
+		for _, add := range []func(context.Context, *gitrepo.Repository, *gitindex.Index, unmaterializedVersions) error{
 			addConflictingVersions, addOverwrittenPlaceholders, addSavesOutsideCone,
 		} {
 			if err := add(ctx, repo, index, versions); err != nil {
@@ -71,13 +71,13 @@ type pathState struct {
 
 // advance notes which of v Git has checked out since, and the contents that were saved over the others.
 // hasContent has the blobs whose content is checked out at any path.
-func (v unseenVersions) advance(states map[string]pathState, hasContent map[oid.ID]bool) {
+func (v unmaterializedVersions) advance(states map[string]pathState, hasContent map[oid.ID]bool) {
 	for key, version := range v {
 		switch state := states[key.Path]; {
 		case state.stagedID != key.ID:
 		case state.isSaved:
 			if state.savedID != key.ID && (!version.IsSeen || version.hasEdit(state.savedID)) {
-				v[key] = unseenVersion{EditID: state.savedID, LaterIDs: version.LaterIDs}
+				v[key] = unmaterializedVersion{EditID: state.savedID, LaterIDs: version.LaterIDs}
 			}
 		case version.EditID.IsZero():
 			delete(v, key)
@@ -86,15 +86,15 @@ func (v unseenVersions) advance(states map[string]pathState, hasContent map[oid.
 			v[key] = version
 		}
 	}
-	hasUnseenEntry := map[string]bool{}
+	hasUnmaterializedEntry := map[string]bool{}
 	for key, version := range v {
-		hasUnseenEntry[key.Path] = hasUnseenEntry[key.Path] || !version.IsSeen && states[key.Path].stagedID == key.ID
+		hasUnmaterializedEntry[key.Path] = hasUnmaterializedEntry[key.Path] || !version.IsSeen && states[key.Path].stagedID == key.ID
 	}
 	for key, version := range v {
 		state := states[key.Path]
 		// "git commit --all" runs the hook before it replaces the index, so savedID counts too.
 		for _, id := range []oid.ID{state.stagedID, state.savedID} {
-			if !version.IsSeen && !hasUnseenEntry[key.Path] && !id.IsZero() && id != key.ID && !version.hasEdit(id) {
+			if !version.IsSeen && !hasUnmaterializedEntry[key.Path] && !id.IsZero() && id != key.ID && !version.hasEdit(id) {
 				version.LaterIDs += id.String() + " "
 			}
 		}
@@ -106,7 +106,7 @@ func (v unseenVersions) advance(states map[string]pathState, hasContent map[oid.
 
 // readPathStates returns the arguments of versions.advance.
 func readPathStates(
-	ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unseenVersions,
+	ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unmaterializedVersions,
 ) (states map[string]pathState, hasContent map[oid.ID]bool, _ error) {
 	states, hasContent = map[string]pathState{}, map[oid.ID]bool{}
 	var savedPaths []string
@@ -179,7 +179,7 @@ func matchPointerSizes(repo *gitrepo.Repository) func(*gitindex.Entry) bool {
 
 // addConflictingVersions adds the incoming version of each unmergeable conflict whose working file has an edit
 // from before the merge. "git add" would make that edit the resolution.
-func addConflictingVersions(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unseenVersions) error {
+func addConflictingVersions(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unmaterializedVersions) error {
 	// Git runs the hook before it writes MERGE_HEAD, and names the merged commit in a variable.
 	mergeHead, statError := os.Stat(filepath.Join(repo.GitDirectory, "MERGE_HEAD"))
 	isInMergeCommand := slices.ContainsFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "GITHEAD_") })
@@ -201,14 +201,14 @@ func addConflictingVersions(ctx context.Context, repo *gitrepo.Repository, index
 	for _, file := range working {
 		if conflict := unmerged[file.Path]; !file.IsAbsent() && file.ID != conflict.Ours.ID && file.ID != conflict.Theirs.ID {
 			// A later save is the user's resolution.
-			versions[GetVersion(conflict.Theirs)] = unseenVersion{EditID: file.ID, IsSeen: true}
+			versions[GetVersion(conflict.Theirs)] = unmaterializedVersion{EditID: file.ID, IsSeen: true}
 		}
 	}
 	return err
 }
 
 // addOverwrittenPlaceholders adds the changed files for which Git last recorded the size of their pointer.
-func addOverwrittenPlaceholders(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unseenVersions) error {
+func addOverwrittenPlaceholders(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unmaterializedVersions) error {
 	isPointerSized := matchPointerSizes(repo)
 	previous, err := repo.GetWorktree().ReadIndexSnapshot(repo.Index)
 	if err != nil {
@@ -236,14 +236,14 @@ func addOverwrittenPlaceholders(ctx context.Context, repo *gitrepo.Repository, i
 		// An absent placeholder has a zero EditID. It may have been moved without Git, and saved over at its new path.
 		key := GetVersion(placeholders[position])
 		if _, isKnown := versions[key]; !file.hasContentOf(repo, key.ID) && (!file.IsAbsent() || !isKnown) {
-			versions[key] = unseenVersion{EditID: file.ID}
+			versions[key] = unmaterializedVersion{EditID: file.ID}
 		}
 	}
 	return err
 }
 
 // addSavesOutsideCone adds the saves over omitted versions while they are on disk. A pull, a stash or a wider cone removes that evidence.
-func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unseenVersions) error {
+func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, versions unmaterializedVersions) error {
 	if !IsSparse(repo) {
 		return nil
 	}
@@ -269,7 +269,7 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 	working, err := ReadWorkingFiles(ctx, repo, ListFilePaths(replaced), false)
 	for position, file := range working {
 		if !file.IsAbsent() && file.ID != replaced[position].ID && isOmittedVersion(repo, index, cone, replaced[position]) {
-			versions[GetVersion(replaced[position])] = unseenVersion{EditID: file.ID}
+			versions[GetVersion(replaced[position])] = unmaterializedVersion{EditID: file.ID}
 		}
 	}
 	return err
