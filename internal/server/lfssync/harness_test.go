@@ -33,7 +33,11 @@ func startTestCluster(t *testing.T, storeNames string) *objecttest.Cluster[*test
 		return &testReplica{Replica: replica, Dependencies: shared, Service: service, Store: replica.Store, unsubscribe: unsubscribe}
 	})
 	for _, replica := range cluster.Replicas {
-		require.NoError(t, replica.RefreshStoreIDs(t.Context()))
+		// A refresh ignores a peer that fails, as one can on a busy machine.
+		objecttest.WaitUntil(t, "replica "+replica.Name+" knows every store", func() bool {
+			require.NoError(t, replica.RefreshStoreIDs(t.Context()))
+			return replica.GetStoreID("a") != "" && replica.GetStoreID("b") != "" && replica.GetStoreID("c") != ""
+		})
 	}
 	return cluster
 }

@@ -50,7 +50,11 @@ func startCluster(t *testing.T, storeNames string, cacheCapacity int64) *objectt
 		return &Replica{Replica: replica, Service: service}
 	})
 	for _, replica := range cluster.Replicas {
-		require.NoError(t, replica.LFS.RefreshStoreIDs(t.Context()))
+		// A refresh ignores a peer that fails, as one can on a busy machine.
+		objecttest.WaitUntil(t, "replica "+replica.Name+" knows every store", func() bool {
+			require.NoError(t, replica.LFS.RefreshStoreIDs(t.Context()))
+			return replica.LFS.GetStoreID("a") != "" && replica.LFS.GetStoreID("b") != "" && replica.LFS.GetStoreID("c") != ""
+		})
 	}
 	return cluster
 }
