@@ -16,7 +16,7 @@ type Remedy struct {
 }
 
 const (
-	// RemediesHeader, on a push, asks for the remedies of a refusal. Git's protocol otherwise has only its text.
+	// RemediesHeader asks for the remedies of a refused push. Git's protocol otherwise has only its text.
 	RemediesHeader = "Causal-Remedies"
 	// RemediesPrefix starts the last message of such a refused push, and precedes Refusal.Remedies as JSON.
 	RemediesPrefix = "Remedies: "

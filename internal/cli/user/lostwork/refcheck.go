@@ -65,11 +65,7 @@ func (c *refCheck) run(ctx context.Context) ([]MissingWork, error) {
 	if err := c.settleObsoleteUpdates(ctx); err != nil {
 		return nil, err
 	}
-	tips, err := c.listCheckedTips()
-	if err != nil {
-		return nil, err
-	}
-	candidates, err := c.selectMissingTips(ctx, tips)
+	candidates, err := c.selectMissingTips(ctx, c.listCheckedTips())
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +125,7 @@ func (c *refCheck) listCheckedBranches() []string {
 
 // listCheckedTips fills c.lostPushes. It returns their tips, the kept refs, and the tips of the checked remote-tracking
 // refs. It adds the earlier tips of the used ones, since a fetch may already have replaced them.
-func (c *refCheck) listCheckedTips() ([]history.KeptRef, error) {
+func (c *refCheck) listCheckedTips() []history.KeptRef {
 	tips, kinds := slices.Clone(c.kept), map[string]history.KeptKind{}
 	for _, ref := range c.kept {
 		kinds[ref.Branch] = ref.Kind
@@ -161,7 +157,7 @@ func (c *refCheck) listCheckedTips() ([]history.KeptRef, error) {
 			addTip(branch, entry.Tip)
 		}
 	}
-	return tips, nil
+	return tips
 }
 
 // selectMissingTips fills c.isMissingTip, and returns those of tips. A lost push must be

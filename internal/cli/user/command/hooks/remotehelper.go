@@ -146,7 +146,7 @@ func prefetchAfterTransfer(
 func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter notice.Reporter) error {
 	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
 	if err != nil {
-		return nil // A bare repository has no branch to rebase, and must still fetch.
+		return nil //nolint:nilerr // A bare repository has no branch to rebase, and must still fetch.
 	}
 	if clone.Repo.Remote != remoteName {
 		return nil

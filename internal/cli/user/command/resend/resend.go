@@ -181,33 +181,25 @@ func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingW
 	if err := lfsfiles.FetchTrackedBranches(ctx, r.repo); err != nil {
 		return err
 	}
-	updates := slices.DeleteFunc(record.Updates, func(update localstate.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
-	for _, work := range missing {
-		// Of two tips of one branch, a forced update has removed one, and no record says which.
-		isOnlyTip := !slices.ContainsFunc(missing, func(other lostwork.MissingWork) bool {
-			return other.Branch == work.Branch && other.Commit != work.Commit
-		})
-		if isOnlyTip && (work.Kind == history.KeptProvisional || r.options.IncludesOthers) {
-			updates = append(updates, localstate.RefUpdate{Ref: api.BranchRefPrefix + work.Branch, NewTip: work.Commit})
+	tips := make([]resend.MissingTip, len(missing))
+	for index, work := range missing {
+		tips[index] = resend.MissingTip{Branch: work.Branch, Commit: work.Commit, IsProvisional: work.Kind == history.KeptProvisional}
+		for _, commit := range work.Commits {
+			if !work.IsOwn[commit.ID] {
+				tips[index].ForeignCommits = append(tips[index].ForeignCommits, commit.ID)
+			}
 		}
 	}
 	graph := lostwork.NewCommitGraph(r.repo)
-	for _, update := range updates {
+	for _, update := range resend.ListCandidates(record.Updates, tips, r.options.IncludesOthers) {
 		branch := update.GetBranch()
 		tip, err := r.fetchServerTip(ctx, branch)
 		if err != nil {
 			return err
 		}
-		hasOnlyOwnCommits := r.options.IncludesOthers || !slices.ContainsFunc(missing, func(work lostwork.MissingWork) bool {
-			return work.Branch == branch && !update.HasOldTip && slices.ContainsFunc(work.Commits, func(commit history.CommitSummary) bool {
-				return !work.IsOwn[commit.ID] && graph.FindMergeBase(commit.ID, update.NewTip) == commit.ID && graph.FindMergeBase(commit.ID, tip) != commit.ID
-			})
-		})
-		action := resend.Decide(update, tip, hasOnlyOwnCommits, graph)
-		if action == resend.ActionRepeat && slices.ContainsFunc(missing, func(work lostwork.MissingWork) bool {
-			return work.Branch == branch && resend.HaveDiverged(graph, work.Commit, update.NewTip)
-		}) {
-			action, r.obstacles[branch] = resend.ActionKeepLocal, "the branch has also had a tip without it, so a forced push may have removed it"
+		action, mayBeRemoved := resend.PlanRepetition(update, tip, tips, r.options.IncludesOthers, graph)
+		if mayBeRemoved {
+			r.obstacles[branch] = "the branch has also had a tip without it, so a forced push may have removed it"
 		}
 		if graph.Err != nil {
 			return graph.Err

@@ -48,3 +48,44 @@ func AddReflogPushes(updates []localstate.RefUpdate, branch string, reflog []his
 	}
 	return updates
 }
+
+// MissingTip is a former tip of Branch that a majority lacks.
+type MissingTip struct {
+	Branch        string
+	Commit        oid.ID
+	IsProvisional bool
+	// ForeignCommits are its missing ancestors that are not the user's.
+	ForeignCommits []oid.ID
+}
+
+// ListCandidates returns the pushes that resend may repeat, in order: the lost fast-forwards of recorded, and then a push
+// of each of tips that is provisional or, with includesOthers, of any.
+func ListCandidates(recorded []localstate.RefUpdate, tips []MissingTip, includesOthers bool) []localstate.RefUpdate {
+	updates := slices.DeleteFunc(slices.Clone(recorded), func(update localstate.RefUpdate) bool { return !update.IsLost || !update.IsFastForward() })
+	for _, tip := range tips {
+		// Of two tips of one branch, a forced update has removed one, and no record says which.
+		isOnlyTip := !slices.ContainsFunc(tips, func(other MissingTip) bool { return other.Branch == tip.Branch && other.Commit != tip.Commit })
+		if isOnlyTip && (tip.IsProvisional || includesOthers) {
+			updates = append(updates, localstate.RefUpdate{Ref: api.BranchRefPrefix + tip.Branch, NewTip: tip.Commit})
+		}
+	}
+	return updates
+}
+
+// PlanRepetition is Decide for one of ListCandidates. mayBeRemoved reports that update is kept local only because
+// one of tips shows that its branch has also had a tip without it.
+func PlanRepetition(
+	update localstate.RefUpdate, serverTip oid.ID, tips []MissingTip, includesOthers bool, graph History,
+) (action Action, mayBeRemoved bool) {
+	tips = slices.DeleteFunc(slices.Clone(tips), func(tip MissingTip) bool { return tip.Branch != update.GetBranch() })
+	isPublished := func(commit oid.ID) bool {
+		return isAncestor(graph, commit, update.NewTip) && !isAncestor(graph, commit, serverTip)
+	}
+	hasOnlyOwnCommits := includesOthers || update.HasOldTip ||
+		!slices.ContainsFunc(tips, func(tip MissingTip) bool { return slices.ContainsFunc(tip.ForeignCommits, isPublished) })
+	action = Decide(update, serverTip, hasOnlyOwnCommits, graph)
+	if action == ActionRepeat && slices.ContainsFunc(tips, func(tip MissingTip) bool { return haveDiverged(graph, tip.Commit, update.NewTip) }) {
+		return ActionKeepLocal, true
+	}
+	return action, false
+}

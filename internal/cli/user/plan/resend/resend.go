@@ -25,8 +25,8 @@ func isAncestor(history History, ancestor, descendant oid.ID) bool {
 	return !ancestor.IsZero() && history.FindMergeBase(ancestor, descendant) == ancestor
 }
 
-// HaveDiverged reports whether neither of two tips contains the other. If one branch has had both, a forced update has removed one.
-func HaveDiverged(history History, left, right oid.ID) bool {
+// haveDiverged reports whether neither of two tips contains the other. If one branch has had both, a forced update has removed one.
+func haveDiverged(history History, left, right oid.ID) bool {
 	return !isAncestor(history, left, right) && !isAncestor(history, right, left)
 }
 
