@@ -24,6 +24,9 @@ Alternating runs, at a load of 280 to 400:
 | With a carry | 5,232, 5,210, 5,815 | 714, 775, 826 | 600 | About 410 |
 | A handoff, from the exit of the holder's `submit`, which follows the release | | 415, 420, 398 | 500 | |
 
+Later runs at a load of 87 to 115 were no faster: 526 to 606 ms, and 763 to 979 with a carry. So both targets are missed here, and no idle machine was measured.
+One such run spent 55 ms writing the index, 56 in `git index-pack`, 34 on the local changes and 34 in the two ref updates. A sync starts 7 processes.
+
 2 GiB of random bytes from a local replica took 5.8, 7.6 and 6.6 s in at most 27 MiB, where one hash and one copy took 4.7, 6.0 and 4.5 s: 1.2 to 1.5 times.
 The next `git status` took under 10 ms, because the file has the mtime of the start of its copy and so is not racy.
 
