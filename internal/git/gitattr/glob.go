@@ -1,6 +1,7 @@
 package gitattr
 
 import (
+	"slices"
 	"strings"
 
 	"causal.example/causal/internal/git/filekey"
@@ -12,8 +13,8 @@ type Glob struct {
 	pattern pattern
 	// Directory is the key of a directory that contains or equals every match. It is empty for the root.
 	Directory filekey.Key
-	// literal is a substring of every match.
-	literal string
+	// literals are substrings of every match. A search for them rejects most paths faster than pattern does.
+	literals []string
 }
 
 // CompileGlob returns false if text matches no path, as with an unclosed bracket.
@@ -26,14 +27,14 @@ func CompileGlob(text string) (Glob, bool) {
 		}
 	}
 	compiled, isValid := dialect{}.compilePattern(text)
-	glob := Glob{pattern: compiled}
+	var glob Glob
 	var names []string
 	for index, current := range compiled.segments {
 		isValid = isValid && len(current.tokens) > 0
 		for tokenIndex := range current.tokens {
 			literal := &current.tokens[tokenIndex].literal
-			if *literal = string(filekey.Key(*literal).FoldCherokee()); len(*literal) >= len(glob.literal) {
-				glob.literal = *literal
+			if *literal = string(filekey.Key(*literal).FoldCherokee()); *literal != "" {
+				glob.literals = append(glob.literals, *literal)
 			}
 		}
 		if !compiled.isBaseName && len(names) == index && len(current.tokens) == 1 && current.tokens[0].literal != "" {
@@ -41,19 +42,21 @@ func CompileGlob(text string) (Glob, bool) {
 		}
 	}
 	glob.Directory = filekey.Key(strings.Join(names, "/"))
+	slices.Reverse(glob.literals) // Patterns differ most at their ends.
+	// A final "**" matches the files below a directory in the same pass.
+	anyNames := []segment{{isGlobstar: true}}
+	if glob.pattern.segments = slices.Concat(compiled.segments, anyNames); compiled.isBaseName {
+		glob.pattern.segments = slices.Concat(anyNames, glob.pattern.segments)
+	}
 	return glob, isValid
 }
 
 // MatchKey requires a result of filekey.Key.FoldCherokee.
 func (g *Glob) MatchKey(key filekey.Key) bool {
-	text := string(key)
-	if !strings.Contains(text, g.literal) {
-		return false
-	}
-	for end := len(text); end > 0; end = strings.LastIndexByte(text[:end], '/') {
-		if g.pattern.matchPath(text[:end]) {
-			return true
+	for _, literal := range g.literals {
+		if !strings.Contains(string(key), literal) {
+			return false
 		}
 	}
-	return false
+	return g.pattern.matchPath(string(key))
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/access"
+	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/repo/repotest"
 	"causal.example/causal/internal/storage/state"
 )
@@ -148,6 +150,14 @@ func TestEveryWriteObeysItsRuleAtCommit(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnImportObeysTheRules(t *testing.T) {
+	f := startFixture(t)
+	f.addRule(api.Rule{Ref: "refs/heads/release/*", Allow: []string{"leads"}})
+	input := push.Input{Commands: []gitproto.Command{{Ref: releaseRef, New: f.base}}, Options: []string{api.PushOptionImport}}
+	_, err := f.Receiver.Push(t.Context(), adminRequest, input)
+	requireRuleRefusal(t, err, api.CodeForbidden, 1)
 }
 
 func TestARuleLimitsOnlyItsActionsAndEndsWithItsRemoval(t *testing.T) {

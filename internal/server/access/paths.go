@@ -1,6 +1,8 @@
 package access
 
 import (
+	"context"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/oid"
@@ -25,6 +27,15 @@ func CheckRetract(current *evaluation.Session, updates []chain.FileUpdate) error
 		}
 	}
 	return nil
+}
+
+// FindRetractRefusal is CheckRetract of one link on the local state. It takes no read barrier, so a page can call it for each row.
+func (s *Service) FindRetractRefusal(ctx context.Context, request evaluation.Request, link api.Link) (refusal *api.Refusal, err error) {
+	err = s.Evaluator.Database.Read(func(view *state.View) error {
+		refusal = checkPath(s.Evaluator.NewSession(ctx, request, view), policy.ActionRetract, link.Branch, link.Path)
+		return nil
+	})
+	return refusal, err
 }
 
 func checkPath(current *evaluation.Session, action api.RefAction, branch, path string) *api.Refusal {

@@ -50,6 +50,13 @@ func (s *site) offerRetracts(v *visit, rows []*editRow) error {
 		if row.Void || row.IsOnTrunk || row.IsBase || !v.page.CanUndo(row.Author) {
 			continue
 		}
+		switch refusal, err := s.Repo.Access.FindRetractRefusal(v.ctx, v.identity, row.Link); {
+		case err != nil:
+			return errors.Join(err, group.Wait())
+		case refusal != nil:
+			row.RetractRefusal = refusal.Message
+			continue
+		}
 		row.RetractLink = formatLink("retract", "scope", row.Scope, "path", row.Path, "revision", row.Revision)
 		if checkCount++; checkCount > parallelRetractCheckCount && time.Now().After(deadline) {
 			continue

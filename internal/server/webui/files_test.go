@@ -198,4 +198,13 @@ func TestUnlandedEditsAreFilteredAndOfferOnlyAcceptedRetracts(t *testing.T) {
 	for user, expectedCount := range map[string]int{"admin": 2, "bob": 1, "alice": 0, "carol": 0} {
 		require.Equal(t, expectedCount, strings.Count(s.requireStatus(http.StatusOK, user, "chain?path="+mapPath, nil, nil), ">Retract<"), user)
 	}
+
+	_, err := s.NewClient("admin", "a").AddRule(t.Context(), api.Rule{Ref: "refs/heads/lighting", Path: "*.umap", Allow: []string{"admin"}})
+	require.NoError(t, err)
+	for _, pageName := range []string{"unlanded", "chain?path=" + mapPath} {
+		page := s.requireStatus(http.StatusOK, "bob", pageName, nil, nil)
+		require.NotContains(t, page, ">Retract<")
+		require.Contains(t, page, "allows only admin")
+		require.Contains(t, s.requireStatus(http.StatusOK, "admin", pageName, nil, nil), ">Retract<")
+	}
 }

@@ -96,7 +96,11 @@ func checkCombination(rule api.Rule) error {
 		}
 	}
 	refPrefix, _, hasWildcard := strings.Cut(string(filekey.FromPath(rule.Ref)), "*")
-	canMatchBranch := strings.HasPrefix(refPrefix, api.BranchRefPrefix) || hasWildcard && strings.HasPrefix(api.BranchRefPrefix, refPrefix)
+	sharedLength := len(api.BranchRefPrefix)
+	if hasWildcard {
+		sharedLength = min(sharedLength, len(refPrefix))
+	}
+	canMatchBranch := strings.HasPrefix(refPrefix, api.BranchRefPrefix[:sharedLength])
 	switch {
 	case rule.Path != "" && len(rule.Actions) > 0:
 		return api.Refusef(api.CodeInvalid, "A rule with a path limits every lock and change of it, and takes no action.")

@@ -198,7 +198,7 @@ func TestTheDirectoryIndexFindsEveryMatchingRule(t *testing.T) {
 // BenchmarkDecide has 1,000 rules that all match the ref and allow the user, so that none ends the decision early.
 func BenchmarkDecide(b *testing.B) {
 	for name, format := range map[string]string{
-		"directories": "Content/Area#/**", "unanchored": "*.ext#", "all-matching": "**/*.uasset", "shared-literal": "**/Environment/**/*_[#]",
+		"directories": "Content/Area#/**", "unanchored": "*.ext#", "all-matching": "**/*.uasset", "shared-literal": "**/Environment/**/*_[x#]",
 	} {
 		rules := make([]api.Rule, 1000)
 		for index := range rules {
