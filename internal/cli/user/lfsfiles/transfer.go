@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
@@ -90,7 +91,7 @@ func DownloadFiles(ctx context.Context, repo *gitrepo.Repository, files []Pointe
 		return err
 	}
 	if repo.DownloadLFS == nil {
-		return errors.New("the clone lacks the content of an LFS file. Get it:  git causal download")
+		return advice.AddRemedy(errors.New("the clone lacks the content of an LFS file"), advice.NewRemedy("Get it", advice.Run("git causal download")))
 	}
 	return repo.DownloadLFS(ctx, bases)
 }

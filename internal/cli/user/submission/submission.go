@@ -199,7 +199,7 @@ func RefuseUncommittedReplacements(ctx context.Context, repo *gitrepo.Repository
 	if err := filestate.AddMoveHalves(ctx, repo, selected); err != nil {
 		return err
 	}
-	options.Message, options.Paths = "Describe the change", sliceutil.MapSlice(selected.ListPaths(), repo.GetRelativePath)
+	options.Message, options.Paths = advice.ExampleMessage, sliceutil.MapSlice(selected.ListPaths(), repo.GetRelativePath)
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"Nothing was pushed, because your change to "+refusal.DescribePaths(paths)+" is not committed.",
 		"Without it, the version taken from another branch would replace your earlier edit.",
