@@ -25,6 +25,7 @@ const (
 	CodeKeyClash        Code = "key_clash"        // Two paths in a tree have one file key.
 	CodeAmbiguousScope  Code = "ambiguous_scope"  // A new branch could join several scopes.
 	CodeMissingObject   Code = "missing_object"   // A Git or LFS object was not uploaded.
+	CodePurged          Code = "purged"           // An admin has deleted the LFS object for good.
 	CodeRefMoved        Code = "ref_moved"        // A ref is not at the tip that the push expects.
 	CodeStatusPending   Code = "status_pending"   // A status that a rule requires is missing or pending.
 	CodeStatusFailed    Code = "status_failed"    // A status that a rule requires is a failure.
@@ -52,6 +53,8 @@ func (c Code) GetHTTPStatus() int {
 		return http.StatusUnauthorized
 	case CodeForbidden:
 		return http.StatusForbidden
+	case CodePurged:
+		return http.StatusGone
 	case CodeNotFound:
 		return http.StatusNotFound
 	case CodeNoQuorum, CodeUnavailable, CodeOutcomeUnknown:

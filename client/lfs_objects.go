@@ -173,6 +173,8 @@ func (r BatchResult) GetAction(operation Operation) (Action, error) {
 		switch {
 		case objectError.Code == http.StatusNotFound:
 			code = api.CodeNotFound
+		case objectError.Code == http.StatusGone:
+			code = api.CodePurged
 		case objectError.Code >= http.StatusInternalServerError:
 			code = api.CodeUnavailable
 		}

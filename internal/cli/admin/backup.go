@@ -67,6 +67,10 @@ func printLosses(command *cobra.Command, summary backup.Summary) {
 	for _, object := range summary.LostLFSObjects {
 		command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
 	}
+	for _, object := range summary.RevivedLFSObjects {
+		command.PrintErrf("Not backed up: this directory records a purge of LFS object %s, which the cluster has. Repeat it:  causald purge %s %[1]s --reason TEXT\n",
+			object.ID, object.Repository)
+	}
 	for _, ref := range summary.LostRefs {
 		command.PrintErrf("Absent or corrupt: Git objects of %s at %s of repository %s\n", ref.Name, ref.ID, ref.Repository)
 	}

@@ -36,6 +36,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newImportCommand(),
 		newVerifyCommand(),
 		newGCCommand(),
+		newPurgeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newRecoverCommand(),

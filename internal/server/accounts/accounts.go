@@ -30,8 +30,8 @@ const (
 	MaxTokensPerUser = 100
 )
 
-// barrierReuseInterval saves a clone one round trip to the leader per LFS object.
-const barrierReuseInterval = time.Second
+// BarrierReuseInterval saves a clone one round trip to the leader per LFS object. A purge waits that long.
+const BarrierReuseInterval = time.Second
 
 var (
 	userNamePattern       = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9._@-]{0,%d}$`, MaxNameLength-1))
@@ -115,8 +115,13 @@ func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository
 // AuthorizeCurrent requires the read role after a read barrier, for a read that takes none of its own.
 // Without a majority it decides from local state.
 func (s *Service) AuthorizeCurrent(ctx context.Context, caller state.Caller, repository string) error {
+	_, err := s.authorizeAfterBarrier(ctx, caller, repository)
+	return err
+}
+
+func (s *Service) authorizeAfterBarrier(ctx context.Context, caller state.Caller, repository string) (isStale bool, err error) {
 	startTime := time.Now()
-	isStale, err := s.database.ReadAvailable(ctx, func(view *state.View) error {
+	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
 		_, err := caller.Authorize(view, repository, state.RoleRead)
 		return err
 	})
@@ -124,24 +129,25 @@ func (s *Service) AuthorizeCurrent(ctx context.Context, caller state.Caller, rep
 		s.lastBarrierTime.Store(&startTime)
 	}
 	// A client that closes its half of the connection cancels the barrier, and can still read the reply.
-	return cmp.Or(err, ctx.Err())
+	return isStale, cmp.Or(err, ctx.Err())
 }
 
-// AuthorizeDownload is AuthorizeCurrent for an LFS object. Within barrierReuseInterval of a barrier it takes none
+// AuthorizeDownload is AuthorizeCurrent for an LFS object. Within BarrierReuseInterval of a barrier it takes none
 // if the local state has the object's record, which then precedes any revocation that the local state lacks.
-func (s *Service) AuthorizeDownload(ctx context.Context, caller state.Caller, repository string, id [sha256.Size]byte) error {
+// isStale means that the local state may lack an acknowledged purge.
+func (s *Service) AuthorizeDownload(ctx context.Context, caller state.Caller, repository string, id [sha256.Size]byte) (isStale bool, err error) {
 	canReuseBarrier := false
-	err := s.database.Read(func(view *state.View) error {
-		if barrierTime := s.lastBarrierTime.Load(); barrierTime != nil && time.Since(*barrierTime) < barrierReuseInterval {
+	err = s.database.Read(func(view *state.View) error {
+		if barrierTime := s.lastBarrierTime.Load(); barrierTime != nil && time.Since(*barrierTime) < BarrierReuseInterval {
 			_, canReuseBarrier = state.RepositoryKeys(repository).LFSObject(id).Get(view)
 		}
 		_, err := caller.Authorize(view, repository, state.RoleRead)
 		return err
 	})
 	if err == nil && canReuseBarrier {
-		return nil
+		return false, nil
 	}
-	return s.AuthorizeCurrent(ctx, caller, repository)
+	return s.authorizeAfterBarrier(ctx, caller, repository)
 }
 
 // AuthorizeClusterAdmin is Authorize for the cluster as a whole.

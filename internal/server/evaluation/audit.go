@@ -16,6 +16,7 @@ const (
 const (
 	ActionForceRelease = "force_release"
 	ActionRetract      = "retract"
+	ActionPurge        = "purge"
 	ActionOverwrite    = "overwrite"
 	ActionImport       = "import"
 	ActionSetPatterns  = "set_scope_patterns"

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/panics"
@@ -176,11 +177,11 @@ func (s *Evaluator) FetchLFSContents(ctx context.Context, repository string, nee
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// fetchLFSContent returns nil for an object that was never uploaded, or that every replica has
+// fetchLFSContent returns nil for an object that was never uploaded or is purged, or that every replica has
 // lost. An object that may be elsewhere is an error, because a move is stored from these bytes.
 func (s *Evaluator) fetchLFSContent(ctx context.Context, repository string, needed LFSContent) ([]byte, error) {
 	content, _, err := s.Objects.LFS.OpenLFS(ctx, repository, needed.ID)
-	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, lfssync.ErrNoLFSCopy) && s.reachesAllReplicas() {
+	if errors.Is(err, blobstore.ErrNotFound) || api.GetCode(err) == api.CodePurged || errors.Is(err, lfssync.ErrNoLFSCopy) && s.reachesAllReplicas() {
 		return nil, nil
 	}
 	if err != nil {

@@ -116,6 +116,8 @@ func (h *Handler) planTransfers(call *exchange, request batchRequest) (batchRepl
 		result.batchObject = named
 		if object, err := parseLFSObject(named.OID, named.Size.String()); err != nil {
 			result.Error = &batchError{http.StatusUnprocessableEntity, err.Error()}
+		} else if err := h.config.Objects.LFS.RefusePurged(call.repository, object.ID); api.GetCode(err) == api.CodePurged {
+			result.Error = &batchError{http.StatusGone, err.Error()}
 		} else {
 			objects, results = append(objects, object), append(results, result)
 		}
@@ -257,6 +259,9 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := h.config.Objects.LFS.RefusePurged(call.repository, object.ID); err != nil {
+		return err
+	}
 	isBulk := call.getParameter("bulk") == "true"
 	objects, user := h.config.Objects, call.caller.Name
 	put := func(ctx context.Context, content io.Reader) error {
@@ -284,9 +289,11 @@ func (h *Handler) downloadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := h.config.Accounts.AuthorizeDownload(call.ctx, call.caller, call.repository, id); err != nil {
+	isStale, err := h.config.Accounts.AuthorizeDownload(call.ctx, call.caller, call.repository, id)
+	if err != nil {
 		return err
 	}
+	call.markStale(isStale)
 	content, size, err := h.config.Objects.LFS.OpenLFS(call.ctx, call.repository, id)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s.", call.repository, id)

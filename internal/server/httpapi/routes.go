@@ -67,6 +67,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"GET " + repositoryRoot + "/watch", accessRead, gates.idle, h.watchChanges},
 
 		{"POST " + repositoryRoot + "/objects/durable", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.selectDurableObjects)},
+		{"POST " + repositoryRoot + "/purge", accessAdmin, gates.batch, serveUpdate(h, maxBatchBodySize, service.Purges.Purge)},
 		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},
 		{"POST " + repositoryRoot + "/files/carry", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planCarry)},
 		{"POST " + repositoryRoot + "/files/positions", accessRead, gates.batch, serveJSON(h, 2*maxBatchBodySize, h.findPositions)},

@@ -51,7 +51,7 @@ type Store struct {
 
 	name    string
 	isCache bool
-	// blobs is Config.Blobs behind damageFilter, mountGuard and spoolIndex.
+	// blobs is Config.Blobs behind purgeFilter, damageFilter, mountGuard and spoolIndex.
 	blobs            blobstore.Store
 	previous         blobstore.Store
 	damageFilter     *damageFilter
@@ -71,8 +71,9 @@ type Store struct {
 // NewStore returns the store, and notes whether it has replaced another.
 func NewStore(ctx context.Context, config Config) *Store {
 	s := &Store{
-		name: config.Name, isCache: config.IsCache, previous: config.Previous, damageFilter: &damageFilter{Store: config.Blobs}, records: config.Records,
-		stores: config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
+		name: config.Name, isCache: config.IsCache, previous: config.Previous, records: config.Records,
+		damageFilter: &damageFilter{Store: purgeFilter{config.Blobs, config.Records}},
+		stores:       config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
 		awaitPending: config.AwaitPending, reportCorruption: config.ReportCorruption, copySyncSlot: semaphore.NewWeighted(1),
 	}
 	s.spools = &spoolIndex{Store: mountGuard{Store: s.damageFilter, local: s}}
@@ -81,7 +82,7 @@ func NewStore(ctx context.Context, config Config) *Store {
 	return s
 }
 
-// GetBlobs returns the store through which every other package reads and writes. It hides damaged copies, and
+// GetBlobs returns the store through which every other package reads and writes. It hides damaged and purged copies, and
 // refuses writes to a mount point without its volume.
 func (s *Store) GetBlobs() blobstore.Store { return s.blobs }
 

@@ -51,6 +51,9 @@ func (c *Confirmer) writeRecords(ctx context.Context, repository string, objects
 			return fmt.Errorf("%w: LFS object %s has left its store", peerset.ErrUnavailable, missing[0].ID)
 		}
 		for _, object := range objects {
+			if _, isPurged := keys.FindTombstone(txn, object.ID); isPurged {
+				continue
+			}
 			keys.LFSObject(object.ID).Put(txn, state.LFSObject{OID: object.ID, Size: object.Size})
 			keys.AwaitedLFSObject(object.ID).Delete(txn)
 		}

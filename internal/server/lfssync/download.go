@@ -1,6 +1,7 @@
 package lfssync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,10 +133,22 @@ func (d *Downloader) findLostLFS(ctx context.Context, repository string, recorde
 // ErrNoLFSCopy accompanies ErrUnavailable if every member answered, and none has a referenced object.
 var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
 
-// OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
+// OpenLFS is openAnyCopy with the refusal of a purged object, also if the purge comes during the call or a read.
+func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	if err := d.records.RefusePurged(repository, id); err != nil {
+		return nil, 0, err
+	}
+	content, size, err := d.openAnyCopy(ctx, repository, id)
+	if err != nil {
+		return nil, 0, cmp.Or(d.records.RefusePurged(repository, id), err)
+	}
+	return d.local.StopAtPurge(repository, id, content), size, nil
+}
+
+// openAnyCopy returns an object's content and size, or blobstore.ErrNotFound. If the
 // local store lacks the object or is down, the content is that of its fetch from
 // the nearest peer, and is verified only once its last byte has been read.
-func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+func (d *Downloader) openAnyCopy(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
 	if content, size, err := d.local.OpenStoredLFS(ctx, repository, id); err == nil {
 		return content, size, nil
 	}

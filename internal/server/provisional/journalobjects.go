@@ -120,7 +120,7 @@ func (s *Service) restoreObjects(ctx context.Context, entry *pushjournal.Entry) 
 			err = errors.Join(s.Objects.LFS.UploadLFS(ctx, entry.Repository, "", object, content), content.Close())
 		}
 		// Without the object the replay is refused, and the commits are still kept.
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrInvalidContent) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrInvalidContent) && api.GetCode(err) != api.CodePurged {
 			return err
 		}
 	}

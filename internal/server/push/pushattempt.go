@@ -95,6 +95,9 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if err := p.RefuseCopiedOriginals(objects, p.Plan.NewCommits); err != nil {
 		return err
 	}
+	if err := objects.GuardAgainstPurge(p.Plan.Files, p.Plan.Branches, p.Options.IsDryRun); err != nil {
+		return err
+	}
 	if p.Options.IsDryRun {
 		return api.Refusef(api.CodeDryRun, "This was a dry run, and nothing was changed.")
 	}

@@ -196,6 +196,10 @@ func listLFSPointers(objects *evaluation.History, attempt *Attempt, roots []oid.
 			return needsNextPath, nil
 		}
 		id, err := blobstore.ParseID(class.Pointer.OID)
+		// History may have a purged object, which needs no upload and gets no record. GuardAgainstPurge checks the tips.
+		if _, isPurged := objects.Keys.FindTombstone(objects.View, id); isPurged {
+			return needsNextPath, err
+		}
 		needed := blobstore.Object{ID: id, Size: class.Pointer.Size}
 		if needed.Size <= lfspointer.MaxConflictSize {
 			pointers.smallObjects = append(pointers.smallObjects, id)

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/provisional"
+	"causal.example/causal/internal/server/purge"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/query"
 	"causal.example/causal/internal/server/quota"
@@ -58,6 +59,7 @@ type Services struct {
 	Advertiser  *advertise.Service
 	Retracts    *retract.Service
 	Queries     *query.Service
+	Purges      *purge.Service
 	Access      *access.Service
 
 	background *periodic.Runner
@@ -75,6 +77,7 @@ func New(config Config) (*Services, error) {
 	s.Pauses.Start()
 	s.Provisional.Start()
 	s.Submits.Start()
+	s.Purges.Eraser.Start(s.background)
 	(&expiry.Service{Database: config.Database, Background: s.background, GetStatus: config.GetStatus}).Start()
 	(&migration.Service{
 		Database: config.Database, Evaluator: s.Evaluator, Background: s.background, GetStatus: config.GetStatus, Logger: config.Logger,
@@ -97,6 +100,10 @@ func connectServices(config Config, journal *pushjournal.Journal) *Services {
 	s.Scopes = &scopes.Service{Evaluator: evaluator}
 	s.Queries = &query.Service{Evaluator: evaluator, Withdrawals: s.Withdrawals}
 	s.Retracts = &retract.Service{Evaluator: evaluator, Queries: s.Queries, Withdrawals: s.Withdrawals, Pauses: s.Pauses}
+	s.Purges = &purge.Service{
+		Evaluator: evaluator, LFS: objects.LFS, Eraser: purge.NewEraser(database, objects.LFS, journal, config.Network),
+		Network: config.Network, GetStatus: getStatus, Logger: logger,
+	}
 	s.Pushes = &push.Service{Database: database, Evaluator: evaluator, Objects: objects, GetStatus: getStatus}
 	s.Provisional = &provisional.Service{
 		Database: database, Evaluator: evaluator, Objects: objects, Pushes: s.Pushes, Pauses: s.Pauses,

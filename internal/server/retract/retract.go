@@ -244,6 +244,13 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 	if err := access.CheckRetract(r.Session, updates); err != nil {
 		return nil, err
 	}
+	_, objects, err := r.OpenRules(nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := objects.GuardAgainstPurge(updates, nil, r.isDryRun); err != nil {
+		return nil, err
+	}
 	voided := groupByRevision(updates)
 	if r.isDryRun {
 		return voided, nil

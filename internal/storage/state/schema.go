@@ -56,6 +56,8 @@ const (
 	tableAttributes     byte = 0x3f
 	tableOutcome        byte = 0x40
 	tablePendingRestore byte = 0x58
+	tableTombstone      byte = 0x60
+	tablePurgeIntent    byte = 0x61
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0

@@ -33,8 +33,8 @@ type CreateOptions struct {
 // it creates if necessary. server must log in as a cluster admin. The Summary lists
 // the objects that the cluster did not supply; the snapshot has everything else.
 //
-// The state is taken first. A cluster never deletes an object that it has
-// accepted, so the objects can follow at any later time.
+// The state is taken first. A cluster deletes an object that it has
+// accepted only in a purge, which a download reports, so the objects can follow at any later time.
 func Create(ctx context.Context, server client.Config, root string, options CreateOptions) (Summary, error) {
 	summary := Summary{Snapshot: time.Now().UTC().Format(snapshotTimeLayout) + snapshotSuffix}
 	if err := prepareDirectory(root); err != nil {
@@ -70,7 +70,14 @@ func Create(ctx context.Context, server client.Config, root string, options Crea
 			connection, err := client.New(server)
 			return clusterSource{connection}, err
 		}
+		// Purged objects go first, since the copy may take days or fail.
+		if err := recordPurges(ctx, root, store, destination.lfs, &summary); err != nil {
+			return err
+		}
 		if err := copyObjects(ctx, store, openSource, destination, &summary); err != nil {
+			return err
+		}
+		if err := recordPurges(ctx, root, store, destination.lfs, &summary); err != nil {
 			return err
 		}
 		// The names of the object stores must be durable before the snapshot's is.

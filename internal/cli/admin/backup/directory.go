@@ -6,6 +6,7 @@
 //	snapshots/<UTC time>.state   the replicated state at one sequence number
 //	git/                         one bare repository per repository
 //	lfs/                         the LFS objects
+//	purged.json                  the tombstones of purged LFS objects
 //
 // All snapshots share the objects, so a backup copies only new ones. A snapshot
 // gets its final name only after every object that it refers to is durable or
@@ -52,6 +53,8 @@ type Summary struct {
 	// LostLFSObjects and LostRefs are those of which neither the source nor the destination has a valid copy.
 	LostLFSObjects []LostObject
 	LostRefs       []LostRef
+	// RevivedLFSObjects are live in the cluster, but purged in the backup directory, which keeps no copy of them.
+	RevivedLFSObjects []Tombstone
 	// GitFailures are the known causes of LostRefs.
 	GitFailures []error
 }

@@ -184,6 +184,9 @@ func (j restoreJob) copySnapshot(ctx context.Context, stateDirectory, gitDirecto
 	if err := store.Restore(file, uint64(time.Now().Unix())); err != nil {
 		return fmt.Errorf("restore %s: %w\nIf that file is damaged, choose another with --snapshot", file.Name(), err)
 	}
+	if err := restoreTombstones(j.root, store); err != nil {
+		return err
+	}
 	if err := j.restoreObjects(ctx, store, gitDirectory, lfs); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -123,7 +124,8 @@ func (u *lfsUpload) sendAll(ctx context.Context) error {
 func (u *lfsUpload) queueAbsentObjects(ctx context.Context, batch []client.Object, absent chan<- client.BatchResult) error {
 	results, err := u.server.RequestBatch(ctx, client.OperationUpload, batch)
 	for _, result := range results {
-		if result.Error != nil {
+		// The source keeps its copy of a purged object, which has no action.
+		if result.Error != nil && result.Error.Code != http.StatusGone {
 			return fmt.Errorf("upload LFS object %s: %s", result.OID, result.Error.Message)
 		}
 		if len(result.Actions) == 0 {

@@ -245,7 +245,7 @@ func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 // all others in one run, holds each in memory and gets it from Git LFS through a pipe.
 const minLargeFileSize = 4 << 20
 
-// downloadHead gets the LFS objects of the first checkout, and returns the write of its large files.
+// downloadHead gets the LFS objects of the first checkout, and returns the write of its large and purged files.
 // It leaves the checkout whatever it cannot download, and all if the user has limited what Git LFS downloads.
 func downloadHead(ctx context.Context, repo *gitrepo.Repository) (write treeWrite, err error) {
 	if snapshot.IsSmudgeLimited(repo) {
@@ -255,12 +255,12 @@ func downloadHead(ctx context.Context, repo *gitrepo.Repository) (write treeWrit
 	if err == nil {
 		err = lfsfiles.DownloadFiles(ctx, repo, files)
 	}
-	if err != nil {
+	if err != nil && api.GetCode(err) != api.CodePurged {
 		return write, ctx.Err()
 	}
 	var paths []string
 	for _, file := range files {
-		if file.Pointer.Size >= minLargeFileSize {
+		if _, isPurged := repo.PurgedLFS.Load(file.Pointer); isPurged || file.Pointer.Size >= minLargeFileSize {
 			write.addFile(file.File)
 			paths = append(paths, file.Path)
 		}

@@ -61,6 +61,9 @@ func prepareFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 	if position := slices.IndexFunc(failures, func(err error) bool { return err != nil }); position >= 0 {
 		return nil, fmt.Errorf("write %q: %w", files[position].Path, failures[position])
 	}
+	if err := writePurgedFiles(repo, files, destination, write.needsContent); err != nil {
+		return nil, err
+	}
 	unwritten := slices.DeleteFunc(slices.Clone(files), func(file preparedFile) bool { return file.IsAbsent() || file.isWritten })
 	if len(unwritten) == 0 {
 		return files, nil

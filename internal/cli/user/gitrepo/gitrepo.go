@@ -73,6 +73,10 @@ type Repository struct {
 	Observations worktree.Observations
 	// DownloadLFS, if set, stores the LFS objects that are the keys of bases. Each value is an earlier version, or zero.
 	DownloadLFS func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error
+	// PurgedLFS maps each lfspointer.Pointer that the server has refused as purged to that error.
+	PurgedLFS sync.Map
+	// ReportPlaceholder, if set, tells the user why the file at path has no content.
+	ReportPlaceholder func(path string, cause error)
 	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
 	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
 	// Drafts caches, by commit, what package snapshot derives from it.

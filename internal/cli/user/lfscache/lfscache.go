@@ -133,5 +133,7 @@ func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
 
 // GetTransfers connects the working copy's store with the server.
 func (c Cache) GetTransfers() lfstransfer.Transfers {
-	return lfstransfer.Transfers{Store: lfsfiles.GetLFSStore(c.WorkingCopy), Server: c.Server, StartProgress: c.WorkingCopy.StartProgress}
+	return lfstransfer.Transfers{
+		Store: lfsfiles.GetLFSStore(c.WorkingCopy), Server: c.Server, StartProgress: c.WorkingCopy.StartProgress, Purged: &c.WorkingCopy.PurgedLFS,
+	}
 }

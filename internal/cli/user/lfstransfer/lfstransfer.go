@@ -8,9 +8,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/git/lfspointer"
@@ -31,6 +33,8 @@ type Transfers struct {
 	Server *client.Client
 	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
 	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
+	// Purged, if set, gets the refusal of each download of a purged object, by lfspointer.Pointer.
+	Purged *sync.Map
 }
 
 // Request names an object to transfer.
@@ -65,6 +69,9 @@ func (t Transfers) Upload(ctx context.Context, requests []Request) error {
 			result, isAnswered := results[request.Pointer.OID]
 			uploads.Go(func() error {
 				action, err := result.GetAction(client.OperationUpload)
+				if api.GetCode(err) == api.CodePurged {
+					err = nil // History may have the object. The server refuses the push, by path, if a head or a trunk would.
+				}
 				if err != nil || isAnswered && action.Href == "" {
 					addProgress(counter, request.Pointer.Size)
 					return err
@@ -92,6 +99,7 @@ func (t Transfers) Download(ctx context.Context, requests []Request) (downloaded
 }
 
 // DownloadAll is Download, and then returns the server's refusal if that does not offer one of the objects.
+// It has api.CodePurged only if no object has another cause.
 func (t Transfers) DownloadAll(ctx context.Context, requests []Request) error {
 	_, refusal, err := t.downloadOffered(ctx, requests)
 	return cmp.Or(err, refusal)
@@ -101,6 +109,8 @@ func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (off
 	absent := slices.DeleteFunc(removeDuplicates(requests), func(request Request) bool {
 		return request.Pointer.Size == 0 || t.Store.HasObject(request.Pointer)
 	})
+	var purgeRefusal error
+	defer func() { refusal = cmp.Or(refusal, purgeRefusal) }()
 	var offered []Request
 	var actions []client.Action
 	for batch := range slices.Chunk(absent, downloadBatchSize) {
@@ -109,7 +119,11 @@ func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (off
 			return 0, nil, err
 		}
 		for _, request := range batch {
-			if action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); err != nil {
+			if action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); api.GetCode(err) == api.CodePurged {
+				if purgeRefusal = err; t.Purged != nil {
+					t.Purged.Store(request.Pointer, err)
+				}
+			} else if err != nil {
 				refusal = cmp.Or(refusal, err)
 			} else if action.Href == "" {
 				refusal = cmp.Or(refusal, fmt.Errorf("the batch reply has no download of LFS object %s", request.Pointer.OID))

@@ -73,6 +73,9 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	clone := &Workspace{Repo: repo, Server: server, Store: localstate.NewStore(repo.CommonDirectory), Reporter: reporter}
 	repo.FetchBlobs = func(ids []oid.ID) error { return gittransfer.FetchBlobs(ctx, repo, ids) }
 	repo.StartProgress = reporter.StartTransfer
+	repo.ReportPlaceholder = func(path string, cause error) {
+		reporter.Notify(notice.New(notice.KindInfo, path, explain.FormatName(path)+" is a placeholder. "+cause.Error()))
+	}
 	repo.DownloadLFS = func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error {
 		return lfscache.Cache{WorkingCopy: repo, Server: server.Client}.GetTransfers().DownloadAll(ctx, lfstransfer.ListRequests(bases))
 	}
