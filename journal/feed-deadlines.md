@@ -47,3 +47,14 @@ A watcher that joined during a large change got the live locks at the state's cu
 whose cursor was still before the large change: 1-10 after 1-12 in the test. A stream resumed from there repeated the large change, with locks
 that had ended before the watch. Holding the cursor back is right only for watchers that are in step. One that is ahead of a batch's start
 now gets an event of its own, without the records that it has. That lasts at most as long as the spreading.
+
+## The spreading was the p99
+
+In `mixed`, the release of 20,000 files is over a tenth of all releases, so it alone sets the p99. Its 2,000 files per batch took 1 s, which matches the 1.1 to 1.2 s that
+[an idle machine measured](where-the-time-goes.md). Batches now follow each other after 20 ms while files are delayed, so they take 0.2 s.
+
+Batches of 10,000 files were tried first. An event has at most 5,000 records in order of version, so a later small change came last, and a test failed.
+
+The target of 0.5 s counts from the send, and such a release is a staged command. By arithmetic it cannot meet that in office c: three trips are 243 ms, 32 pieces 64 ms, and evaluation and preparation about 200 ms
+of CPU time. Splitting it into small commands would end its atomicity. Deriving the markers in the apply would still leave 20,000 random ids in the stored reply. Neither was built.
+One run without the bulk edit, at a quarter of the rates and a machine load of 143, had a p50 of 253 ms and a p99 of 838, with grants at 375. It does not show what an idle machine does.

@@ -87,3 +87,22 @@ The budget gave bulk work the same cores in a burst of locks as on an idle repli
 
 Its gain is not measured. One run of `mixed` with it, at a load average of 84, had a grant p99 of 1.1 s at c, a bulk upload of 22 s and a bulk push of 10.6 s.
 Runs of nearby builds without it had 0.8 to 1.3 s, 10 to 16 s and 4 to 20 s. So it probably slows the bulk upload, and the noise hides whether locks gain.
+
+## Three mechanisms
+
+Requests passed gates, a budget of cores, memory classes, a throttle of bulk steps, and two gates around the encoding of lists. The throttle above never had a measured gain,
+and the encoding gates did what the budget does. What remains is the gates with each user's share and pacing, the memory classes, and one pool of cores. The pool halves on the
+throttle's signal, and long evaluations wait for a new turn in it. Small uploads, pages and clones no longer have a rate under overload; their gates bound them.
+
+Nothing had bounded lock requests short of 32,768. Go's run queue has no priorities, so each hand-off of the apply and the feed waited behind all of them. They now have their own gate.
+The runs are `causal-bench mixed --scale small --cores 1 --lock-rate 5000 --watchers 300`, about twice what those cores serve, on a 32-core machine at a load of 94 to 164.
+All are void as benchmarks, because clients never started; none had a wrong answer. The first lasted 12 s and the others 8 s.
+
+| Build | Slots per core | A release at the watchers, from its reply: p99; longest, s |
+|---|---|---|
+| `cf0b6045` | 32,768 in all | 4.1; 8.8, and 6.8; 13.9 |
+| The smaller pool and a gate | 1,024 | 3.7; 7.5 |
+| The same, which was chosen | 256 | 0.9; 2.4 |
+
+Those are single runs, and the pool was not measured by itself. The first guess, 1,024, was a third of a second of work, and a release passes the run queue about ten times.
+From the send, p99 is 15 to 19 s in all of them: a release waits in the driver for one of the connections that its lock requests fill.

@@ -20,8 +20,8 @@ const (
 	// It is about 100 paths.
 	minBudgetedBodySize = 8 << 10
 
-	// grantSlotsPerCore is about a third of a second of lock requests.
-	grantSlotsPerCore = 1024
+	// grantSlotsPerCore covers a round trip of the lock requests that one core can serve. See journal/overload.md.
+	grantSlotsPerCore = 256
 )
 
 // gate bounds the open requests of one class, and each user's share of them. Classes share
