@@ -35,7 +35,7 @@ A whole quarter of 40 s allocated 308 MB/s on all three replicas before, and 273
 `GOGC=300` allowed about 3 GB of garbage where the default limit has room for over 5. From a live heap of 256 MiB the limit now decides. In those 40 s the three replicas
 collected 6 times before and never after; the second had not reached its limit yet. The cost is memory: 5.8 to 6.7 GB were resident, against 3.4 to 4.2.
 
-That exposed another cost. The first touch of a huge page took about 7 ms here, in whichever request allocated from it. A background goroutine now populates 2 GiB ahead of the heap.
+That exposed another cost. The first touch of a huge page took an estimated 5 to 8 ms here (CPU time of populating, divided by the growth), in whichever request allocated from it. A background goroutine now populates 2 GiB ahead of the heap.
 `mcentral.grow`, where many of those faults fell, went from 1.7, 3.1 and 2.3 s to 0.5, 0.4 and 1.4. The goroutine took 8 to 12 s at each replica, which a process pays once.
 A benchmark that starts from a fresh process counts that in its cores.
 

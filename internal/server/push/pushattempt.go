@@ -213,6 +213,7 @@ func (p *Attempt) PlanBranches(objects *evaluation.History, rules chain.Rules, c
 	return plan, linkreport.ExplainViolations(objects.Session, err)
 }
 
+// CheckBranchTip refuses a command whose new tip is not a commit.
 func CheckBranchTip(objects *evaluation.History, command gitproto.Command) error {
 	if command.New.IsZero() {
 		return nil

@@ -130,6 +130,7 @@ func (p *Attempt) StoreObjects() error {
 	return p.Incoming.Commit()
 }
 
+// ListNewObjects returns the roots of what tips add to the accepted history.
 func ListNewObjects(objects *evaluation.History, rules chain.Rules, tips []oid.ID) (NewObjects, error) {
 	var commits, others []oid.ID
 	for _, tip := range tips {
@@ -219,7 +220,7 @@ func listLFSPointers(objects *evaluation.History, attempt *Attempt, roots []oid.
 	return pointers, check.refuseFilteredFiles()
 }
 
-// confirm is the part of history.ConfirmLFSObjects that needs no view.
+// confirm is the part of ConfirmLFSObjects that needs no view.
 func (l lfsPointers) confirm(options Options, confirm lfsConfirmer) ([]blobstore.Object, error) {
 	paths := l.UnrecordedPaths
 	if len(paths) == 0 {
