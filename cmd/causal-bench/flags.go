@@ -127,6 +127,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	flags.local.LinkOptions.AddFlags(set)
 	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
+	set.IntVar(&flags.local.CacheCount, "cache-replicas", 0, "non-voting replicas that keep 1 GiB of LFS objects")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
 	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(0),
 		"memory_limit of each replica; 0 selects 8GiB, or 1536MiB at scale small")
@@ -134,13 +135,15 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
 	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it; with --cluster, reuse the loaded repository")
 	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
-	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
+	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cache-replicas", "cores", "causald", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch and mixed, kill the leader halfway through")
 	command.MarkFlagsMutuallyExclusive("cluster", "kill-leader")
 	set.StringVar(&flags.scenario.ClientExecutable, "git-causal", "", "path of git-causal (default: found like causald)")
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
+	set.IntVar(&flags.scenario.AssetFilesPerKind, "asset-files", 0, "in assets, files of each kind (default: 128, or 6 at scale small)")
+	set.IntVar(&flags.scenario.SmallObjectCount, "small-objects", 0, "in assets, distinct small LFS objects (default: 1000000, or 500 at scale small)")
 	set.StringSliceVar(&flags.scenario.SlowPaths, "slow-paths", nil, "in interference, run only these of: "+strings.Join(scenario.ListSlowPaths(), ","))
 	set.StringVar(&flags.scenario.ProfileDirectory, "profile-dir", "", "write profiles of the replicas and the driver to this directory")
 	set.DurationVar(&flags.scenario.TraceDuration, "trace", 0,

@@ -75,6 +75,8 @@ type Report struct {
 	// Violations has those of all runs and of the final comparison of the replicas.
 	Violations  record.Violations `json:"violations"`
 	VoidReasons []string          `json:"void_reasons,omitempty"`
+	// Summary, if set, replaces the figures of the last run at the end of the text.
+	Summary string `json:"-"`
 }
 
 // AddFigure appends a figure.

@@ -9,6 +9,11 @@ import (
 
 // writeSummary prints the main figures of the last run in under 1,900 characters for three replicas.
 func (r *Report) writeSummary(output io.Writer) {
+	if r.Summary != "" {
+		fmt.Fprint(output, r.Summary)
+		r.writeValidity(output)
+		return
+	}
 	if len(r.Runs) == 0 {
 		return
 	}
@@ -35,8 +40,12 @@ func (r *Report) writeSummary(output io.Writer) {
 	if len(run.AllocationRates) > 0 {
 		fmt.Fprintf(output, "\nallocated MB/s: %.0f", run.AllocationRates)
 	}
-	fmt.Fprintf(output, "\nstolen CPU time %.1f%%, wrong answers %d, reasons to be void %d\n", r.StolenCPUPercent, r.Violations.Count, len(r.VoidReasons))
+	r.writeValidity(output)
 	if run.Stages != nil {
 		run.Stages.WriteText(output)
 	}
+}
+
+func (r *Report) writeValidity(output io.Writer) {
+	fmt.Fprintf(output, "\nstolen CPU time %.1f%%, wrong answers %d, reasons to be void %d\n", r.StolenCPUPercent, r.Violations.Count, len(r.VoidReasons))
 }

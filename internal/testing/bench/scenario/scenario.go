@@ -23,6 +23,8 @@ type Options struct {
 	KillsLeader bool
 	// LargeAssetBytes is the size of the largest LFS objects. 0 selects the scale's.
 	LargeAssetBytes int64
+	// AssetFilesPerKind and SmallObjectCount size the workload "assets". 0 selects the scale's.
+	AssetFilesPerKind, SmallObjectCount int
 	// SlowPaths limits interference to some of its slow paths.
 	SlowPaths []string
 	// ClientExecutable is the path of git-causal, or empty to search for it.
@@ -50,6 +52,7 @@ type Benchmark struct {
 var Benchmarks = []Benchmark{
 	{Name: "crunch", Summary: "Lock, push and release under a studio's whole load", measure: measureCrunch},
 	{Name: "mixed", Summary: "Add bursts, merges, catch-up fetches, submits and bulk edits to crunch", measure: measureMixed},
+	{Name: "assets", Summary: "Lock, submit and fetch assets of real size with git causal during crunch", NeedsLocalCluster: true, measure: measureAssets},
 	{Name: "saturate", Summary: "Find the highest rate of lock requests with p99 under 50 ms", HasNoLinks: true, measure: measureSaturation},
 	{Name: "batch-lock", Summary: "Lock 10,000 files in one request during crunch", measure: measureBatchLock},
 	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/testing/bench/protocol"
@@ -31,6 +32,9 @@ const userConfigFormat = `[user]
 	related = without
 `
 
+// memoryProgram is GNU time. The peak memory that Linux reports for a direct child includes the driver's.
+const memoryProgram = "time"
+
 // workingCopy is the clone of a user whom no workload uses, isolated from the machine's Git configuration.
 type workingCopy struct {
 	user        *protocol.User
@@ -39,6 +43,10 @@ type workingCopy struct {
 	environment []string
 	// tracePath, if set, receives the processtrace of each command.
 	tracePath string
+	// memoryPath, if set, receives the peak memory of each command.
+	memoryPath string
+	// replicaURL, if set, is the only replica that the clone may use.
+	replicaURL string
 }
 
 // newWorkingCopy creates a user and a home. The caller clones into directory.
@@ -72,6 +80,9 @@ func (w *workingCopy) cloneDirectories(ctx context.Context, branch string, direc
 	for _, directory := range directories {
 		arguments = append(arguments, "--dir", directory)
 	}
+	if w.replicaURL != "" {
+		arguments = append(arguments, "--replica", w.replicaURL)
+	}
 	return w.pipeGit(ctx, strings.NewReader(w.user.Token), nil, arguments...)
 }
 
@@ -82,12 +93,28 @@ func (w *workingCopy) pipeGit(ctx context.Context, input io.Reader, output io.Wr
 	if w.tracePath != "" {
 		commandLine = processtrace.WrapCommand(w.tracePath, commandLine...)
 	}
+	if w.memoryPath != "" {
+		commandLine = append([]string{memoryProgram, "--format=%M", "--output=" + w.memoryPath}, commandLine...)
+	}
 	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = w.directory, w.environment, input, output, &diagnostics
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("git %s: %w: %s", strings.Join(arguments, " "), err, &diagnostics)
 	}
 	return nil
+}
+
+// readPeakMemory returns the resident bytes of the last command's largest process, or 0 without memoryPath.
+func (w *workingCopy) readPeakMemory() (int64, error) {
+	if w.memoryPath == "" {
+		return 0, nil
+	}
+	content, err := os.ReadFile(w.memoryPath)
+	if err != nil {
+		return 0, err
+	}
+	kibibytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64)
+	return kibibytes << 10, err
 }
 
 // runGit runs git once for each list of arguments, and stops at the first failure.
@@ -140,7 +167,7 @@ func (w *workingCopy) checkFile(path, expectedOID string) error {
 		return err
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != expectedOID {
-		return fmt.Errorf("%s is locked with content %s; expected the latest edit, %s", path, actual, expectedOID)
+		return fmt.Errorf("%s has the content %s; expected the latest edit, %s", path, actual, expectedOID)
 	}
 	return nil
 }

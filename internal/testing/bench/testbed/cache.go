@@ -28,6 +28,9 @@ func getCacheEntry(options Options) cacheEntry {
 		return ""
 	}
 	key := sha256.Sum256(fmt.Append(nil, options.Scale.Size, options.Scale.UserCount, options.Seed, options.Local.VoterCount, options.Local.ReaderCount))
+	if options.Local.CacheCount > 0 {
+		key = sha256.Sum256(fmt.Append(key[:], options.Local.CacheCount))
+	}
 	if options.ManifestPath != "" {
 		key = sha256.Sum256(append(key[:], options.ManifestPath...))
 	}

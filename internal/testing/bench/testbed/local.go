@@ -24,8 +24,8 @@ type LocalOptions struct {
 	// Directory, if set, is kept. Otherwise the cluster lives in a temporary directory.
 	Directory string
 	// Executable is the path of causald, or empty to search for it.
-	Executable              string
-	VoterCount, ReaderCount int
+	Executable                          string
+	VoterCount, CacheCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
 	Links       string
 	LinkOptions netem.Options
@@ -34,6 +34,8 @@ type LocalOptions struct {
 	// MemoryLimit is each replica's memory_limit, or 0 for the default.
 	MemoryLimit config.ByteSize
 }
+
+func (o LocalOptions) getReplicaCount() int { return o.VoterCount + o.CacheCount + o.ReaderCount }
 
 // LocalCluster is a cluster of child processes.
 type LocalCluster struct {
@@ -99,13 +101,13 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 		return nil, err
 	}
 	var linkErr error
-	if cluster.cores, err = machine.DivideCores(options.VoterCount+options.ReaderCount, options.CoreCount); err != nil {
+	if cluster.cores, err = machine.DivideCores(options.getReplicaCount(), options.CoreCount); err != nil {
 		return nil, err
 	}
 	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
-		MayBeOtherRelease: options.ReaderCount == 0,
-		WrapCommand:       func(index int, command []string) []string { return cluster.cores[index].WrapCommand(command...) },
+		CacheCount: options.CacheCount, MayBeOtherRelease: options.getReplicaCount() == options.VoterCount,
+		WrapCommand: func(index int, command []string) []string { return cluster.cores[index].WrapCommand(command...) },
 		EditConfig: func(settings *config.Config) {
 			settings.MemoryLimit = cmp.Or(options.MemoryLimit, settings.MemoryLimit)
 			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
@@ -116,7 +118,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 
 func parseLinks(options LocalOptions) ([]devcluster.RoundTrip, error) {
 	roundTrips, err := devcluster.ParseRoundTrips(options.Links)
-	lastName := string(rune('a' + options.VoterCount + options.ReaderCount - 1))
+	lastName := string(rune('a' + options.getReplicaCount() - 1))
 	for _, link := range roundTrips {
 		if len(link.First) != 1 || len(link.Second) != 1 || min(link.First, link.Second) < "a" || max(link.First, link.Second) > lastName {
 			return nil, fmt.Errorf("the link %s-%s names a replica outside a to %s; choose other round-trip times", link.First, link.Second, lastName)
