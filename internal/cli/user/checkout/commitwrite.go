@@ -17,15 +17,15 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// needsGitCommit reports that "git commit" has more to do than store a commit: it runs a hook that can change or refuse
-// the commit, cleans the message by the user's setting, or concludes a squash. It examines every file of the index.
+// needsGitCommit reports that "git commit" has more to do than store a commit: it runs a hook that can change, refuse or
+// amend the commit, cleans the message by the user's setting, or concludes a squash. It examines every file of the index.
 func needsGitCommit(repo *gitrepo.Repository) bool {
 	hasHook := func(name string) bool { return snapshot.MayHaveHook(repo, name) }
 	hasFile := func(name string) bool {
 		_, err := os.Lstat(filepath.Join(repo.GitDirectory, name))
 		return worktree.MayExist(err)
 	}
-	return slices.ContainsFunc([]string{"pre-commit", "prepare-commit-msg", "commit-msg"}, hasHook) ||
+	return slices.ContainsFunc([]string{"pre-commit", "prepare-commit-msg", "commit-msg", "post-commit"}, hasHook) ||
 		slices.ContainsFunc([]string{"SQUASH_MSG", "MERGE_MSG", "MERGE_RR"}, hasFile) ||
 		repo.Config.Get("commit.cleanup") != "" || !repo.ReadPseudoRef(gitrepo.AutostashRefName).IsZero()
 }
@@ -81,7 +81,6 @@ func writeCommit(ctx context.Context, repo *gitrepo.Repository, files []trees.Fi
 		return err
 	}
 	repo.Head = commit
-	_ = snapshot.RunHook(ctx, repo, "post-commit") // Git ignores its exit code too.
 	return nil
 }
 

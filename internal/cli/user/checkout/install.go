@@ -111,7 +111,9 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 		if file.Mode == object.ModeGitlink {
 			return nil
 		}
-		removeEmptyTree(destination)
+		if !removeEmptyTree(destination) {
+			return &BlockedError{Paths: []string{file.Path}, IsDirectory: true}
+		}
 	}
 	written, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path)
 	if err != nil {
@@ -184,15 +186,24 @@ func (i *fileInstaller) removeEmptyDirectories(path string) {
 	}
 }
 
-// removeEmptyTree removes directory if it contains only directories.
-func removeEmptyTree(directory string) {
-	entries, _ := os.ReadDir(directory) // The caller notices a directory that remains.
-	for _, entry := range entries {
-		if entry.IsDir() {
-			removeEmptyTree(filepath.Join(directory, entry.Name()))
+// removeEmptyTree removes root if it contains only directories. Otherwise it removes nothing, because an empty
+// directory can matter: a nested repository is invalid without its empty .git/refs.
+func removeEmptyTree(root string) (isRemoved bool) {
+	var directories []string
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			return fs.ErrExist
 		}
+		directories = append(directories, path)
+		return err
+	})
+	if err != nil {
+		return false
 	}
-	_ = os.Remove(directory)
+	for _, directory := range slices.Backward(directories) {
+		err = os.Remove(directory)
+	}
+	return err == nil
 }
 
 // moveFile returns the metadata of what it has moved. It also works between file systems, as for a worktree on another disk.

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"causal.example/causal/internal/cli/user/gitindex"
@@ -17,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/lfsstore"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
@@ -39,7 +41,7 @@ type preparedFile struct {
 // prepareFiles writes the files of write to the empty tree destination. It copies LFS content from the
 // store, and leaves every other file, and each object that it could not download, to one run of Git's filters.
 func prepareFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite, destination worktree.Worktree) ([]preparedFile, error) {
-	files, settingsIndex, err := describeFiles(repo, write)
+	files, settingsIndex, err := describeFiles(ctx, repo, write)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +78,7 @@ func prepareFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 }
 
 // describeFiles fetches the blobs of write. It also returns an index with the attributes files that apply after write.
-func describeFiles(repo *gitrepo.Repository, write treeWrite) (files []preparedFile, settingsIndex *gitindex.Index, err error) {
+func describeFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite) (files []preparedFile, settingsIndex *gitindex.Index, err error) {
 	var blobs []oid.ID
 	settings := slices.Clone(write.entries)
 	for _, file := range write.files {
@@ -92,7 +94,11 @@ func describeFiles(repo *gitrepo.Repository, write treeWrite) (files []preparedF
 	settings = slices.DeleteFunc(settings, func(entry gitindex.Entry) bool {
 		return entry.Stage != 0 || path.Base(entry.Path) != gitattr.FileName && entry.Path != object.LFSConfigName
 	})
-	if settingsIndex = write.index; len(settings) > 0 {
+	untracked, err := readUntrackedAttributes(ctx, repo, write)
+	if err != nil {
+		return nil, nil, err
+	}
+	if settings, settingsIndex = append(untracked, settings...), write.index; len(settings) > 0 {
 		settingsIndex, err = write.index.Replace(settings, repo.Objects.ReadTree)
 	}
 	if err := errors.Join(err, repo.Objects.Prefetch(blobs)); err != nil {
@@ -117,6 +123,19 @@ func describeFiles(repo *gitrepo.Repository, write treeWrite) (files []preparedF
 		files = append(files, prepared)
 	}
 	return files, settingsIndex, nil
+}
+
+// readUntrackedAttributes stores the attributes files above the files of write that are only on disk. Git applies them to a checkout too.
+func readUntrackedAttributes(ctx context.Context, repo *gitrepo.Repository, write treeWrite) (entries []gitindex.Entry, _ error) {
+	paths := snapshot.ListFilePaths(write.files)
+	isWritten := pathspec.MatchFiles(paths)
+	files, err := snapshot.ReadWorkingFiles(ctx, repo, slices.DeleteFunc(lfsfiles.ListAttributesPaths(paths), func(path string) bool {
+		return write.index.Find(path).Mode != 0 || isWritten(path) || !repo.IsOnDisk(path)
+	}), true)
+	for _, file := range files {
+		entries = append(entries, snapshot.NewEntry(file))
+	}
+	return entries, err
 }
 
 // writeWithoutGit sets file.isWritten if it writes the file. It creates no symbolic link, so no later write can leave destination.
@@ -150,10 +169,21 @@ func writeWithoutGit(
 	return os.Chtimes(absolutePath, time.Time{}, created.ModTime())
 }
 
-// inTemporaryTree returns a runner whose working tree is the directory root.
+// filterPrologue gives a filter's shell command the real working tree, where its script or key file is.
+const filterPrologue = `cd "$GIT_CAUSAL_WORK_TREE" || exit; GIT_WORK_TREE="$GIT_CAUSAL_WORK_TREE"; `
+
+// inTemporaryTree returns a runner whose working tree is the directory root. The user's filters still run in repo.Root:
+// if one that is not required fails, Git writes the unfiltered blob and exits with 0. Git LFS must see the new .lfsconfig instead.
 func inTemporaryTree(repo *gitrepo.Repository, git gitcli.Runner, root string) gitcli.Runner {
-	git = git.WithEnvironment("GIT_DIR="+repo.GitDirectory, "GIT_WORK_TREE="+root)
+	git = git.WithEnvironment("GIT_DIR="+repo.GitDirectory, "GIT_WORK_TREE="+root, "GIT_CAUSAL_WORK_TREE="+repo.Root)
 	git.Directory = root
+	for _, setting := range repo.Config {
+		name, isFilter := strings.CutPrefix(setting.Key, "filter.")
+		isCommand := slices.Contains([]string{".smudge", ".clean", ".process"}, path.Ext(name))
+		if command := repo.Config.Get(setting.Key); isFilter && isCommand && command != "" && name != "lfs"+path.Ext(name) {
+			git = git.WithSetting(setting.Key, filterPrologue+command)
+		}
+	}
 	return git
 }
 

@@ -23,6 +23,8 @@ type BlockedError struct {
 	Paths []string
 	// DeletedPaths are those of Paths that the user has only removed from disk, with nothing in their place.
 	DeletedPaths []string
+	// IsDirectory reports that the only path is a directory with untracked files, which a file would replace.
+	IsDirectory bool
 }
 
 // Error lists the paths.

@@ -17,13 +17,20 @@ import (
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
 
-// GetLFSStore returns the store that lfs.storage names.
+// GetLFSStore returns the store that lfs.storage names. With core.sharedRepository, it has the mode of Git's object directory.
 func GetLFSStore(repo *gitrepo.Repository) lfsstore.Store {
-	return lfsstore.New(repo.CommonDirectory, repo.Config.Get("lfs.storage"))
+	store := lfsstore.New(repo.CommonDirectory, repo.Config.Get("lfs.storage"))
+	if sharing := repo.Config.Get("core.sharedrepository"); gitcli.IsTrue(sharing) && sharing != "umask" {
+		if info, err := os.Stat(repo.Objects.GetDirectory()); err == nil {
+			store.SharedMode = info.Mode() & (fs.ModePerm | fs.ModeSetgid)
+		}
+	}
+	return store
 }
 
 // StartProgress is repo.StartProgress, or shows nothing if that is unset.

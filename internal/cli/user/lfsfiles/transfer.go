@@ -55,7 +55,7 @@ func ListUnpushedObjects(ctx context.Context, repo *gitrepo.Repository, tips ...
 	for _, file := range pointerFiles {
 		// An object that is not here came from the server, which refuses the push otherwise.
 		if store.HasObject(file.Pointer) {
-			requests = append(requests, lfstransfer.Request{Pointer: file.Pointer, Base: basesByPath[file.Path]})
+			requests = append(requests, lfstransfer.Request{Pointer: file.Pointer, Base: basesByPath[file.Path], WorkingPath: repo.GetAbsolutePath(file.Path)})
 		}
 	}
 	return requests, err

@@ -42,7 +42,7 @@ func (s Store) ReceiveObject(ctx context.Context, pointer lfspointer.Pointer, co
 		return receiveInto(file)
 	}
 	path := filepath.Join(s.Directory, incompleteDirectoryName, pointer.OID)
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+	if err := s.createDirectories(filepath.Dir(path)); err != nil {
 		return err
 	}
 	lock := flock.New(path+lockSuffix, flock.SetPermissions(0o666))
@@ -60,7 +60,7 @@ func (s Store) ReceiveObject(ctx context.Context, pointer lfspointer.Pointer, co
 	}
 	now := time.Now()
 	_ = os.Chtimes(lock.Path(), now, now) // It only delays the expiry.
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	file, err := s.openFile(path, 0)
 	if err != nil {
 		return err
 	}

@@ -42,13 +42,15 @@ type Request struct {
 	Pointer lfspointer.Pointer
 	// Base is another version of the same file, which the server probably has, or zero. It is used if the store has it.
 	Base lfspointer.Pointer
+	// WorkingPath is the file that an upload's object was made from. It may have changed since then.
+	WorkingPath string
 }
 
 // ListRequests returns a request for each object, which are the keys of bases.
 func ListRequests(bases map[lfspointer.Pointer]lfspointer.Pointer) []Request {
 	requests := make([]Request, 0, len(bases))
 	for pointer, base := range bases {
-		requests = append(requests, Request{pointer, base})
+		requests = append(requests, Request{Pointer: pointer, Base: base})
 	}
 	return requests
 }
@@ -83,7 +85,23 @@ func (t Transfers) Upload(ctx context.Context, requests []Request) error {
 	return uploads.Wait()
 }
 
+// uploadObject replaces a corrupt object, which the server would refuse at every repetition, from its working file.
 func (t Transfers) uploadObject(ctx context.Context, request Request, action client.Action, counter io.Writer) error {
+	err := t.sendObject(ctx, request, action, counter)
+	if err == nil || client.IsRetryable(err) {
+		return err
+	}
+	objectPath := t.Store.GetPath(request.Pointer)
+	if stored, hashError := lfsstore.HashFile(ctx, objectPath, nil); hashError != nil || stored.Pointer == request.Pointer {
+		return err
+	}
+	if added, err := t.Store.AddFile(ctx, request.WorkingPath, nil); err != nil || added.IsPlaceholder || added.Pointer != request.Pointer {
+		return fmt.Errorf("%w: %s does not have that SHA-256, and it cannot be restored from %q", lfsstore.ErrCorruptObject, objectPath, request.WorkingPath)
+	}
+	return t.sendObject(ctx, request, client.Action{}, counter)
+}
+
+func (t Transfers) sendObject(ctx context.Context, request Request, action client.Action, counter io.Writer) error {
 	content, err := t.Store.OpenObject(request.Pointer)
 	if err != nil {
 		return err

@@ -369,7 +369,7 @@ func integrateCarry(
 // explainBlockedSync adds to ExplainError the cases of mergeable files, and of deleted or moved ones.
 func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error, options commandline.LockOptions) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](err)
-	if !isBlocked {
+	if !isBlocked || blocked.IsDirectory {
 		return refusal.ExplainError(err)
 	}
 	if len(blocked.DeletedPaths) < len(blocked.Paths) {
@@ -380,9 +380,13 @@ func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error
 		if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 			return err
 		}
+		stage, err := refusal.BuildStageCommand(repo, blocked.Paths)
+		if err != nil {
+			return err
+		}
 		return advice.Refuse(refusal.CodeLocalEdits,
 			"The latest edit also changes "+refusal.DescribePaths(blocked.Paths)+", which you are editing. Nothing was changed.",
-			advice.NewRemedy("Commit them, so that they can be merged", advice.Run("git add --force --").WithPathspecs(blocked.Paths...),
+			advice.NewRemedy("Commit them, so that they can be merged", stage,
 				advice.Run("git commit -m", advice.ExampleMessage).With("--").WithPathspecs(blocked.Paths...), options.BuildCommand()))
 	}
 	sidecars, err := listDeletedSidecars(ctx, repo, blocked.Paths)

@@ -446,7 +446,7 @@ func (m *Merger) lockAbsentPaths(ctx context.Context, request api.LockRequest) (
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.
 func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause error, command advice.Script) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](cause)
-	if !isBlocked {
+	if !isBlocked || blocked.IsDirectory {
 		return refusal.ExplainError(cause)
 	}
 	if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
@@ -473,15 +473,13 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 		return err
 	}
 	paths := selected.ListPaths()
-	command = advice.Run("git commit -m", advice.ExampleMessage).With("--").WithPathspecs(paths...).Then(command)
-	// "git add" fails for a path whose delete is already staged.
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !repo.IsOnDisk(path) })
-	if len(paths) > 0 {
-		command = advice.Run("git add --force --").WithPathspecs(paths...).Then(command)
+	stage, err := refusal.BuildStageCommand(repo, paths)
+	if err != nil {
+		return err
 	}
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"The merge would overwrite your uncommitted changes to "+refusal.SummarizePaths(blocked.Paths)+". Nothing was changed.",
-		advice.NewRemedy("Commit them and merge again", command))
+		advice.NewRemedy("Commit them and merge again", stage, advice.Run("git commit -m", advice.ExampleMessage).With("--").WithPathspecs(paths...), command))
 }
 
 // formatKeepTrailers returns a trailer for each carried file of job.ours that the user has kept in a conflict of plan.

@@ -4,6 +4,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/notice"
@@ -63,6 +65,9 @@ func refuseFailedUpload(cause error) *api.Refusal {
 		const refusalLineCount = 3
 		lines := strings.Split(api.QuotaPrefix+detail, "\n")
 		return advice.Refuse(api.CodeTooLarge, summary, strings.Join(lines[:min(len(lines), refusalLineCount)], "\n"))
+	}
+	if errors.Is(cause, lfsstore.ErrCorruptObject) {
+		return advice.Refuse(refusal.CodeLocalEdits, summary, cause.Error(), "Put that version of the file back, or remove it from your unpushed commits.")
 	}
 	return advice.Refuse(api.CodeUnavailable, summary, cause.Error(), "Run the command again to resume.")
 }

@@ -2,12 +2,15 @@ package refusal
 
 import (
 	"errors"
+	"slices"
 
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 )
 
 // IsObstructed reports an update that local changes prevent.
@@ -25,7 +28,10 @@ func IsUnmerged(err error) bool {
 
 // ExplainError turns a command's err into a refusal with advice, if local changes caused it. It returns any other error unchanged.
 func ExplainError(err error) error {
-	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok {
+	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok && blocked.IsDirectory {
+		return advice.Refuse(CodeLocalEdits, "Updating the working copy would replace the directory "+SummarizePaths(blocked.Paths)+" by a file.",
+			"It has files that are untracked, ignored or in another repository. Move them out of it, then try again.")
+	} else if ok {
 		return advice.Refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+SummarizePaths(blocked.Paths)+".",
 			advice.NewRemedy("Save them to a branch of their own, then try again", advice.Run("git causal rescue", blocked.Paths...)))
 	}
@@ -50,6 +56,19 @@ func ExplainError(err error) error {
 			"Nothing was changed, because of unresolved conflicts in "+SummarizePaths(unmerged.Paths)+".", remedy)
 	}
 	return err
+}
+
+// BuildStageCommand returns the commands that stage those of paths that are on disk, even if Git ignores or skips them.
+// "git add" would fail for a path whose delete is already staged.
+func BuildStageCommand(repo *gitrepo.Repository, paths []string) (command advice.Script, _ error) {
+	index, err := snapshot.ReadIndex(repo)
+	if paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !repo.IsOnDisk(path) }); err != nil || len(paths) == 0 {
+		return nil, err
+	}
+	if skipped := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !index.Find(path).SkipWorktree }); len(skipped) > 0 {
+		command = advice.Run("git update-index --no-skip-worktree --", sliceutil.MapSlice(skipped, repo.GetRelativePath)...)
+	}
+	return command.Then(advice.Run("git add --force").WithFlag("--sparse", snapshot.IsSparse(repo)).With("--").WithPathspecs(paths...)), nil
 }
 
 // RefuseUnfilteredFiles explains why placeholders remain. consequence is empty or starts with a space.

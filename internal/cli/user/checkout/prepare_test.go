@@ -1,0 +1,74 @@
+package checkout
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+func (c testClone) writeFile(path, content string) {
+	path = filepath.Join(c.git.Directory, path)
+	require.NoError(c.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, []byte(content), 0o777)))
+}
+
+// newCloneBeforeCommit returns a clone whose HEAD is the parent of target, which adds path with content.
+func newCloneBeforeCommit(t *testing.T, path, content string) (c testClone, target oid.ID) {
+	c = testClone{t: t, git: gitcli.Runner{Directory: t.TempDir()}.WithSetting("user.name", "a").WithSetting("user.email", "a@example.com")}
+	c.runGit("init", "--initial-branch=main")
+	c.runGit("commit", "--allow-empty", "--message=root")
+	c.writeFile(path, content)
+	c.runGit("add", "--all")
+	c.runGit("commit", "--message=add")
+	target, err := oid.Parse(c.runGit("rev-parse", "HEAD"))
+	require.NoError(t, err)
+	c.runGit("reset", "--hard", "HEAD~")
+	return c, target
+}
+
+func (c testClone) moveBranch(target oid.ID) error {
+	repo, err := gitrepo.Open(c.t.Context(), c.git.Directory)
+	require.NoError(c.t, err)
+	return MoveBranch(c.t.Context(), repo, target)
+}
+
+func TestUpdateConvertsFilesAsGitDoes(t *testing.T) {
+	t.Parallel()
+	for name, configure := range map[string]func(testClone){
+		"untracked attributes file": func(c testClone) { c.writeFile("in/.gitattributes", "*.txt eol=crlf\n") },
+		"filter with a relative path": func(c testClone) {
+			c.writeFile(".git/info/attributes", "*.txt filter=upper\n")
+			c.writeFile("upper.sh", "#!/bin/sh\ntr a-z A-Z; echo \"$1\"; git rev-parse --show-toplevel\n")
+			c.runGit("config", "filter.upper.smudge", "./upper.sh %f")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, target := newCloneBeforeCommit(t, "in/a.txt", "text\n")
+			configure(c)
+			c.runGit("reset", "--hard", target.String())
+			expected := c.readFiles()
+			c.runGit("reset", "--hard", "HEAD~")
+
+			require.NoError(t, c.moveBranch(target))
+
+			require.Equal(t, expected, c.readFiles())
+		})
+	}
+}
+
+func TestBlockedUpdateKeepsEmptyDirectoriesOfANestedRepository(t *testing.T) {
+	t.Parallel()
+	c, target := newCloneBeforeCommit(t, "nested", "text\n")
+	c.runGit("init", "nested")
+
+	blocked, isBlocked := errors.AsType[*BlockedError](c.moveBranch(target))
+
+	require.True(t, isBlocked && blocked.IsDirectory)
+	require.Empty(t, c.runGit("-C", "nested", "rev-parse", "--show-prefix"))
+}
