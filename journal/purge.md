@@ -21,11 +21,12 @@ that is their whole cost. Afterwards a push to a trunk also compares the old and
 tree. That cost is not measured. Comparing a new trunk only with the default one would be wrong: the default trunk can
 drop the object between that push's view and the purge's search.
 
-`internal/server/purge` runs five ways to make a version current against each command of a purge, in both orders.
+`internal/server/purge` runs seven ways to make a version current against each command of a purge, in both orders.
 
 ## Records
 
-A tombstone replaces the object's record, so repair, the backlog, the scrub, `verify` and backups needed no change. The
+A tombstone replaces the object's record, so repair, the backlog, the scrub, `verify` and backups needed no case for it,
+except that `verify` may have read the record first. A cut-off replica counts the object as present, or it would never serve that tip. The
 purge also raises the GC epoch, since a prepared push would otherwise write the record again. A push whose history has a
 purged object is accepted without it. Otherwise an import could never be repeated, and a diverged replay would await it for ever.
 

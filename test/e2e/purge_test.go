@@ -119,3 +119,47 @@ func TestPurgeDeletesFromABucket(t *testing.T) {
 	require.ErrorIs(t, err, blobstore.ErrNotFound)
 	fixture.requirePurged("a", "leaked")
 }
+
+func TestAProvisionalPushOfAPurgedObjectDiverges(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	repository := cluster.NewRepository()
+	repository.Seed(map[string]string{".gitattributes": "*.log filter=lfs -lockable\n"})
+	fixture, carol := &httpFixture{Repository: repository, t: t, cluster: cluster}, repository.Clone("carol", "c")
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
+	carol.CommitFile("build.log", "leaked")
+	require.Contains(t, carol.Run("git", "push"), api.ProvisionalPrefix)
+	cluster.WaitForReplicas("a", "b")
+	object := client.HashObject([]byte("leaked"))
+	require.NoError(t, repository.NewClient("alice", "a").UploadObject(t.Context(), object, strings.NewReader("leaked")))
+	admin := newAdminShell(t, cluster, "a")
+	admin.Run("causald", "purge", repository.Name, object.OID, "--reason", "under embargo")
+
+	cluster.Heal()
+
+	testcluster.WaitUntil(t, "the push has diverged", func() bool {
+		return strings.Contains(fixture.sendRequest("carol", http.MethodGet, fixture.getAPIURL("a")+"/diverged", "").body, "A purged version of build.log")
+	})
+	for _, name := range replicaNames {
+		fixture.requirePurged(name, "leaked")
+	}
+	admin.Run("causald", "verify")
+}
+
+func TestAnImportCanBeRepeatedAfterAPurge(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, source, admin := cluster.NewRepository(), cluster.NewUserShell("admin"), newAdminShell(t, cluster, "a")
+	source.RunGit("init")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	source.CommitFile(leakedPath, "leaked")
+	source.CommitFile(leakedPath, "replacement")
+	admin.Run("causald", "import", repository.Name, source.Directory)
+	admin.Run("causald", "purge", repository.Name, client.HashObject([]byte("leaked")).OID, "--reason", "under embargo")
+
+	source.CommitFile(leakedPath, "leaked")
+	admin.RunExpectingFailure("A purged version of "+leakedPath, "causald", "import", repository.Name, source.Directory)
+	source.CommitFile(leakedPath, "second replacement")
+	admin.Run("causald", "import", repository.Name, source.Directory)
+}

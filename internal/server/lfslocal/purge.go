@@ -105,6 +105,17 @@ func (s *Store) StopAtPurge(repository string, id blobstore.ID, content io.ReadS
 	}{checkedReader{content, func() error { return s.records.RefusePurged(repository, id) }}, content, content}
 }
 
+// StatForCheckout is StatLocalLFS in which a purged object counts as present, since no replica can offer more than its pointer.
+func (s *Store) StatForCheckout(ctx context.Context, repository string, objects []blobstore.Object) ([]int64, error) {
+	sizes, err := s.StatLocalLFS(ctx, repository, objects)
+	for index, object := range objects {
+		if sizes[index] == lfsrecord.UnknownSize && s.records.IsPurged(repository, object.ID) {
+			sizes[index] = object.Size
+		}
+	}
+	return sizes, err
+}
+
 // DeleteCopies deletes a purged object from the store, its trash, its corrupt copies and the store that it has replaced.
 func (s *Store) DeleteCopies(ctx context.Context, repository string, id blobstore.ID) error {
 	namespaces := []string{repository, formatCorruptNamespace(repository)}

@@ -1,6 +1,7 @@
 package lfsrecord
 
 import (
+	"causal.example/causal/api"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -13,4 +14,9 @@ func (r *Reader) RefusePurged(repository string, id blobstore.ID) error {
 		}
 		return nil
 	})
+}
+
+// IsPurged is false if the state cannot be read.
+func (r *Reader) IsPurged(repository string, id blobstore.ID) bool {
+	return api.GetCode(r.RefusePurged(repository, id)) == api.CodePurged
 }

@@ -61,7 +61,9 @@ func (s *Scrubber) CheckObjects(ctx context.Context, repository string, shouldHa
 		remaining, err := s.local.ListAbsentLFS(ctx, repository, absent)
 		report.FetchedCount += len(absent) - len(remaining)
 		for _, object := range remaining {
-			report.addProblem("LFS object %s is absent, and no peer supplied it", object.ID)
+			if !s.records.IsPurged(repository, object.ID) { // The scan may have read its record before the purge.
+				report.addProblem("LFS object %s is absent, and no peer supplied it", object.ID)
+			}
 		}
 		return err
 	})

@@ -86,7 +86,7 @@ func New(config Config) (*Service, error) {
 		IsCache: isCache, Directories: directories, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 	})
 	git := gitsync.New(gitsync.Config{
-		Name: name, Directory: config.Directory, State: config.State, Git: config.Git, StatLFS: lfs.StatLocalLFS,
+		Name: name, Directory: config.Directory, State: config.State, Git: config.Git, StatLFS: lfs.StatForCheckout,
 		Directories: directories, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 	})
 	s := &Service{

@@ -2,6 +2,7 @@ package purge_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/repo/repotest"
@@ -100,9 +102,13 @@ func (f *fixture) runBeforeCommand(commandNumber int, action func()) {
 }
 
 func (f *fixture) sendPush(refName string, old, tip oid.ID, options ...string) error {
+	return f.sendPushAs("alice", refName, old, tip, options...)
+}
+
+func (f *fixture) sendPushAs(user, refName string, old, tip oid.ID, options ...string) error {
 	pack, err := f.Client.BuildThinPack(f.T.Context(), []oid.ID{tip}, 1<<30)
 	require.NoError(f.T, err)
-	_, err = f.Receiver.Push(f.T.Context(), repotest.NewRequest("alice"), push.Input{
+	_, err = f.Receiver.Push(f.T.Context(), repotest.NewRequest(user), push.Input{
 		Commands: []gitproto.Command{{Ref: refName, Old: old, New: tip}}, Options: options, Pack: bytes.NewReader(pack),
 	})
 	return err
@@ -126,6 +132,18 @@ var prepareRevivals = map[string]func(*fixture) func() error{
 		return func() error {
 			return f.sendPush("refs/for/main", oid.Zero, f.BuildCommit(f.tip, repotest.ContentsByPath{mergeablePath: f.leakedPointer}))
 		}
+	},
+	"import": func(f *fixture) func() error {
+		return func() error {
+			return f.sendPushAs("carol", refname.DefaultBranch, f.tip, f.BuildCommit(f.tip, repotest.ContentsByPath{assetPath: f.leakedPointer}), api.PushOptionImport)
+		}
+	},
+	"staged submit": func(f *fixture) func() error {
+		files := repotest.ContentsByPath{mergeablePath: f.leakedPointer}
+		for index := range 600 {
+			files[fmt.Sprintf("docs/%d.txt", index)] = fmt.Sprint(index)
+		}
+		return func() error { return f.sendPush("refs/for/main", oid.Zero, f.BuildCommit(f.tip, files)) }
 	},
 	"new scope at an old commit": func(f *fixture) func() error {
 		return func() error { return f.sendPush("refs/heads/old", oid.Zero, f.leakedCommit, "scope=old") }
@@ -210,6 +228,9 @@ func TestHistoryWithAPurgedObjectIsAcceptedWithoutARecord(t *testing.T) {
 	isReferenced, err := f.Objects.LFS.IsReferenced(repotest.Repository, describeContent(leaked).ID)
 	require.NoError(t, err)
 	require.False(t, isReferenced)
+	sizes, err := f.Objects.LFS.StatForCheckout(t.Context(), repotest.Repository, []blobstore.Object{describeContent(leaked)})
+	require.NoError(t, err)
+	require.Equal(t, []int64{int64(len(leaked))}, sizes, "a cut-off replica must serve that tip")
 }
 
 // callbackReader is empty, and calls the function when it is read.
@@ -242,4 +263,21 @@ func TestAPurgeStopsRunningTransfers(t *testing.T) {
 		stored = append(stored, info.Object)
 	}
 	require.ElementsMatch(t, []blobstore.Object{describeContent("replacement"), describeContent("other")}, stored)
+}
+
+func TestAPurgeDropsAPartialUpload(t *testing.T) {
+	f := startFixture(t)
+	content := strings.Repeat("leaked", 1<<20)
+	f.uploadContent(content)
+	lfs, key := f.Objects.LFS, blobstore.PartialKey{Namespace: repotest.Repository, Owner: "bob", Object: describeContent(content)}
+	body := io.MultiReader(strings.NewReader(content[:len(content)-1]), iotest.ErrReader(io.ErrUnexpectedEOF))
+	require.Error(t, lfs.Codec.Receive(t.Context(), key, lfswire.Format{IsResumable: true}, body, func(ctx context.Context, decoded io.Reader) error {
+		return lfs.UploadLFS(ctx, repotest.Repository, "bob", key.Object, decoded)
+	}))
+	require.Positive(t, lfs.Codec.Partials.GetOffset(key))
+
+	_, err := f.purgeContents(content)
+
+	require.NoError(t, err)
+	require.Zero(t, lfs.Codec.Partials.GetOffset(key))
 }
