@@ -137,15 +137,16 @@ func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (off
 			return 0, nil, err
 		}
 		for _, request := range batch {
-			if action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); api.GetCode(err) == api.CodePurged {
+			switch action, err := results[request.Pointer.OID].GetAction(client.OperationDownload); {
+			case api.GetCode(err) == api.CodePurged:
 				if purgeRefusal = err; t.Purged != nil {
 					t.Purged.Store(request.Pointer, err)
 				}
-			} else if err != nil {
+			case err != nil:
 				refusal = cmp.Or(refusal, err)
-			} else if action.Href == "" {
+			case action.Href == "":
 				refusal = cmp.Or(refusal, fmt.Errorf("the batch reply has no download of LFS object %s", request.Pointer.OID))
-			} else {
+			default:
 				offered, actions = append(offered, request), append(actions, action)
 			}
 		}
