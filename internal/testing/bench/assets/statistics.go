@@ -23,10 +23,12 @@ const (
 	Pull           Operation = "git pull"
 	ServerUpload   Operation = "file server PUT"
 	ServerDownload Operation = "file server GET"
+	GiteaSubmit    Operation = "Gitea add, commit, push and unlock"
+	GiteaSync      Operation = "Gitea pull and lock"
 	Replicate      Operation = "WAN"
 )
 
-var operations = []Operation{Submit, Sync, Pull, ServerUpload, ServerDownload, Replicate}
+var operations = []Operation{Submit, Sync, Pull, ServerUpload, ServerDownload, GiteaSubmit, GiteaSync, Replicate}
 
 // Class is a range of sizes on fast links, or SlowClass.
 type Class int
@@ -101,7 +103,7 @@ func (s *Statistics) listGroups() []Group {
 // ListVoidReasons names each operation that was counted fewer than editCount times, and each
 // one that moved less than the size of Replaced files, which means that it bypassed the counting link.
 func (s *Statistics) ListVoidReasons(editCount int) (reasons []string) {
-	for _, operation := range []Operation{Submit, Sync, Pull} {
+	for _, operation := range []Operation{Submit, Sync, Pull, GiteaSubmit, GiteaSync} {
 		count := 0
 		for _, group := range s.listGroups() {
 			sum := s.totals[group][operation]
@@ -109,7 +111,7 @@ func (s *Statistics) ListVoidReasons(editCount int) (reasons []string) {
 				reasons = append(reasons, fmt.Sprintf("%s, %s: the links counted %d bytes for %d bytes of new content", group, operation, sum.Bytes, sum.Size))
 			}
 		}
-		if count < editCount {
+		if isOptional := operation == GiteaSubmit || operation == GiteaSync; count < editCount && !isOptional {
 			reasons = append(reasons, fmt.Sprintf("%d runs of %s are fewer than the required %d", count, operation, editCount))
 		}
 	}
@@ -135,25 +137,32 @@ func (s *Statistics) AddFigures(output *report.Report) {
 	}
 }
 
+func formatNumber(value float64) string {
+	if value < 10 {
+		return fmt.Sprintf("%.1f", value)
+	}
+	return fmt.Sprintf("%.0f", value)
+}
+
 // FormatTable returns a line for each group, in under 1,600 characters. A missing operation is shown as "-".
 func (s *Statistics) FormatTable() string {
 	var text strings.Builder
-	text.WriteString("x: times one hash and one copy, of submit/sync/pull/file server PUT/GET\n" +
+	text.WriteString("x: times one hash and one copy, of submit/sync/pull/file server PUT/GET/Gitea submit/sync\n" +
 		"%: bytes over size, of submit/sync/pull/WAN; MiB: peak memory, of submit/sync\n")
 	for _, group := range s.listGroups() {
-		formatCells := func(format string, getValue func(total) float64, operations ...Operation) string {
+		formatCells := func(getValue func(total) float64, operations ...Operation) string {
 			cells := slices.Repeat([]string{"-"}, len(operations))
 			for index, operation := range operations {
 				if sum := s.totals[group][operation]; sum.count > 0 && getValue(sum) > 0 {
-					cells[index] = fmt.Sprintf(format, getValue(sum))
+					cells[index] = formatNumber(getValue(sum))
 				}
 			}
 			return strings.Join(cells, "/")
 		}
 		fmt.Fprintf(&text, "%s: %sx %s%% %s MiB\n", group,
-			formatCells("%.1f", total.getRatio, Submit, Sync, Pull, ServerUpload, ServerDownload),
-			formatCells("%.1f", total.getPercent, Submit, Sync, Pull, Replicate),
-			formatCells("%.0f", func(sum total) float64 { return float64(sum.PeakMemoryBytes) / mebibyte }, Submit, Sync))
+			formatCells(total.getRatio, Submit, Sync, Pull, ServerUpload, ServerDownload, GiteaSubmit, GiteaSync),
+			formatCells(total.getPercent, Submit, Sync, Pull, Replicate),
+			formatCells(func(sum total) float64 { return float64(sum.PeakMemoryBytes) / mebibyte }, Submit, Sync))
 	}
 	return text.String()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,17 +68,36 @@ func (c *assetClient) addSample(statistics *assets.Statistics, operation assets.
 	}
 }
 
-// measureGit runs a command that transfers the latest version of file, and checks the file afterwards.
+// measureGit runs the commands that transfer the latest version of file, and checks the file afterwards.
 func (c *assetClient) measureGit(
-	ctx context.Context, statistics *assets.Statistics, operation assets.Operation, file *assetFile, arguments ...string,
+	ctx context.Context, statistics *assets.Statistics, operation assets.Operation, file *assetFile, commands ...[]string,
 ) error {
-	sample, err := c.measureWork(func() error { return c.runGit(ctx, arguments) })
+	var peakMemoryBytes int64
+	sample, err := c.measureWork(func() error {
+		for _, arguments := range commands {
+			if err := c.runGit(ctx, arguments); err != nil {
+				return err
+			}
+			memoryBytes, err := c.readPeakMemory()
+			if err != nil {
+				return err
+			}
+			peakMemoryBytes = max(peakMemoryBytes, memoryBytes)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	sample.PeakMemoryBytes, err = c.readPeakMemory()
+	sample.PeakMemoryBytes = peakMemoryBytes
 	c.addSample(statistics, operation, file, file.version, sample)
-	return errors.Join(err, c.checkFile(file.Path, file.oid))
+	return c.checkFile(file.Path, file.oid)
+}
+
+// listen returns a URL that leads to targetURL across the client's link.
+func (c *assetClient) listen(targetURL string) (string, error) {
+	address, err := c.links.Listen(relay.Route{From: c.user.Name, To: "office", Target: strings.TrimPrefix(targetURL, "http://")})
+	return "http://" + address, err
 }
 
 // writeVersion writes a version of file to path in the working copy, and returns its SHA-256.
@@ -99,15 +119,15 @@ func (a *assetBenchmark) editFile(ctx context.Context, team *assetTeam, fileInde
 	if file.oid, err = editor.writeVersion(file.Path, file, file.version); err != nil {
 		return err
 	}
-	if err := editor.measureGit(ctx, statistics, assets.Submit, file, "causal", "submit", "-m", "Edit", file.Path); err != nil {
+	if err := editor.measureGit(ctx, statistics, assets.Submit, file, []string{"causal", "submit", "-m", "Edit", file.Path}); err != nil {
 		return err
 	}
 	var fetches errgroup.Group
 	fetches.Go(func() error {
-		return team.buildMachine.measureGit(ctx, statistics, assets.Pull, file, "pull", "--ff-only")
+		return team.buildMachine.measureGit(ctx, statistics, assets.Pull, file, []string{"pull", "--ff-only"})
 	})
 	fetches.Go(func() error {
-		if err := colleague.measureGit(ctx, statistics, assets.Sync, file, "causal", "lock", "--sync", file.Path); err != nil {
+		if err := colleague.measureGit(ctx, statistics, assets.Sync, file, []string{"causal", "lock", "--sync", file.Path}); err != nil {
 			return err
 		}
 		return colleague.runGit(ctx, []string{"causal", "unlock", file.Path})

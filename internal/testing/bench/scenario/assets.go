@@ -92,6 +92,9 @@ func measureAssets(ctx context.Context, s *session) (err error) {
 	if err != nil || a.IsAbandoned() {
 		return err
 	}
+	if err := a.measureGitea(ctx); err != nil || a.IsAbandoned() {
+		return err
+	}
 	loaded, wanBytes, err := a.runEdits(ctx, "crunch with assets", func(ctx context.Context, team *assetTeam, fileIndex, _ int) error {
 		return a.editFile(ctx, team, fileIndex, &a.statistics)
 	})

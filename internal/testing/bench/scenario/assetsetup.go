@@ -134,15 +134,11 @@ func (a *assetBenchmark) newClient(ctx context.Context, programDirectory, server
 	if _, err := exec.LookPath(memoryProgram); err == nil {
 		clone.memoryPath = filepath.Join(filepath.Dir(clone.directory), "peak-memory")
 	}
-	listen := func(targetURL string) (string, error) {
-		address, err := created.links.Listen(relay.Route{From: clone.user.Name, To: "office", Target: strings.TrimPrefix(targetURL, "http://")})
-		return "http://" + address, err
-	}
-	if clone.replicaURL, err = listen(a.Offices[office].URL); err != nil {
+	if clone.replicaURL, err = created.listen(a.Offices[office].URL); err != nil {
 		return nil, err
 	}
 	clone.gitURL = clone.replicaURL + strings.TrimPrefix(clone.gitURL, a.Offices[office].URL)
-	created.serverURL, err = listen(serverURL)
+	created.serverURL, err = created.listen(serverURL)
 	return created, err
 }
 
