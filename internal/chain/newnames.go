@@ -17,7 +17,7 @@ import (
 func (e *evaluation) checkNewNames(step *step, keys []filekey.Key, changesByKey map[filekey.Key][]parentChange) error {
 	// The tip of a new scope is its only step. A rescue must save work under any name.
 	createsScope := step.commit == step.scope.Base && step.branch.IsTrunk && !step.appliesRule
-	checksUpdate := step.spansUpdate && !e.isOwnRescueBranch(step.branch.Branch)
+	checksUpdate := step.spansUpdate && !IsRescueBranchOf(e.push.Pusher, step.branch.Branch)
 	if e.isImport || !step.isNewCommit && !checksUpdate {
 		return nil
 	}

@@ -26,14 +26,14 @@ func ListRescuePrefixes(user string) []string {
 	return []string{RescuePrefix + user + "/", ReservedRescuePrefix + user + "/"}
 }
 
-// isOwnRescueBranch reports whether branch holds the pusher's rescued edits.
-func (e *evaluation) isOwnRescueBranch(branch string) bool {
-	return slices.ContainsFunc(ListRescuePrefixes(e.push.Pusher), func(prefix string) bool { return strings.HasPrefix(branch, prefix) })
+// IsRescueBranchOf reports whether branch holds the rescued edits of user.
+func IsRescueBranchOf(user, branch string) bool {
+	return slices.ContainsFunc(ListRescuePrefixes(user), func(prefix string) bool { return strings.HasPrefix(branch, prefix) })
 }
 
 // checkDeletion refuses to delete a trunk, unless the pusher is an admin or owns it as a rescue branch.
 func (e *evaluation) checkDeletion(branch BranchPlan) error {
-	if !branch.IsTrunk || e.push.IsAdmin || e.isOwnRescueBranch(branch.Branch) {
+	if !branch.IsTrunk || e.push.IsAdmin || IsRescueBranchOf(e.push.Pusher, branch.Branch) {
 		return nil
 	}
 	return newRefusal(Violation{Cause: CauseDeletedTrunk, Branch: branch.Branch, Scope: branch.Scope})

@@ -100,3 +100,18 @@ func TestAWaitingSubmitKeepsItsMergeAndTheCommitsThatFollowIt(t *testing.T) {
 	alice.expectFile(harbor, "harbor v2")
 	studio.expectLocks(harbor + ":alice")
 }
+
+func TestRescueSetsAsideAChangeThatARuleDenies(t *testing.T) {
+	studio := newStudio(t)
+	bob := studio.joinWithClone("bob", "b")
+	bob.runCausal("lock", harbor)
+	studio.addRule(api.Rule{Ref: "refs/heads/*", Path: "Maps", Allow: []string{"alice"}})
+	bob.WriteFile(harbor, "harbor v1")
+	bob.WriteFile(notes, "bob\n")
+	bob.expectRefusal(exitDenied, "submit", "-m", "Edit")
+
+	bob.runCausal("rescue", harbor)
+	bob.runCausal("submit")
+	studio.expectPushed("main", notes, "bob\n")
+	studio.expectPushed("main", harbor, "harbor v0")
+}

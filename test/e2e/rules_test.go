@@ -114,3 +114,29 @@ func TestAProvisionalPushObeysTheRulesOfItsReplay(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"bob replay " + diverged[0].Ref + " " + diverged[0].Revision, "carol replay refs/heads/feature " + commit}, updates)
 }
+
+func TestAProvisionalSubmitNeedsTheStatusOfTheSubmittedCommit(t *testing.T) {
+	t.Parallel()
+	cluster := repotest.StartPartitionableCluster(t)
+	repository, _ := repotest.SeedRepository(cluster)
+	bob, carol, admin := repository.Clone("bob", "c"), repository.Clone("carol", "c"), repository.NewClient("admin", "c")
+	carol.CommitFile("carol.txt", "carol\n")
+	carol.RunGit("push")
+	approved := bob.CommitFile("bob.txt", "bob\n")
+	_, err := admin.AddRule(t.Context(), api.Rule{Ref: "refs/heads/main", RequiredStatuses: []string{"build"}})
+	require.NoError(t, err)
+	_, err = admin.SetStatus(t.Context(), approved, api.CommitStatus{Context: "build", State: api.StatusSuccess})
+	require.NoError(t, err)
+	bob.RunGit("push", "origin", "HEAD:refs/heads/review")
+	carol.RunGit("pull", "--no-rebase", "--no-edit", "origin", "review")
+	repotest.CutOffReplicaC(cluster)
+
+	// The client's merge has the parents of the server's, and can have any content.
+	carol.RunExpectingFailure(carol.GetRevision("HEAD")+" it is missing", "git", "push", "origin", "HEAD:refs/for/main")
+	repotest.PushProvisionally(t, bob, "HEAD:refs/for/main")
+	repotest.HealAndWaitForEmptyJournal(t, cluster)
+
+	require.Empty(t, repotest.ListDiverged(t, repository, ""))
+	bob.RunGit("fetch")
+	require.Equal(t, approved, bob.GetRevision("origin/main^2"))
+}

@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/repo/repotest"
@@ -312,5 +314,72 @@ func BenchmarkGrant(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+// createInScope creates refName at commit with the push option "scope".
+func (f *fixture) createInScope(user, refName, scope string, commit oid.ID) error {
+	pack, err := f.Client.BuildThinPack(f.T.Context(), []oid.ID{commit}, 1<<30)
+	require.NoError(f.T, err)
+	input := push.Input{Commands: []gitproto.Command{{Ref: refName, New: commit}}, Options: []string{"scope=" + scope}, Pack: bytes.NewReader(pack)}
+	_, err = f.Receiver.Push(f.T.Context(), repotest.NewRequest(user), input)
+	return err
+}
+
+func TestANewBranchTakesAnotherScopesChangesOnlyUnderTheSameRule(t *testing.T) {
+	f := startFixture(t)
+	f.protectMaps("refs/heads/release/*")
+	edit := f.BuildCommit(f.base, files{configPath: "bob"})
+	require.NoError(t, f.createInScope("bob", featureRef, "own", edit))
+	requireRuleRefusal(t, f.createInScope("bob", releaseRef, "own", edit), api.CodeForbidden, 1)
+
+	fix := f.BuildCommit(f.base, files{configPath: "alice"})
+	require.NoError(t, f.createInScope("alice", releaseRef, "release", fix))
+	require.NoError(t, f.createInScope("bob", releaseRef+"-hotfix", "release", fix))
+}
+
+func TestAMergeCannotDiscardAProtectedChangeOfTheTrunk(t *testing.T) {
+	f := startFixture(t)
+	f.protectMaps("refs/heads/release/*")
+	own := f.BuildCommit(f.base, files{notesPath: "bob"})
+	require.NoError(t, f.pushTip("bob", featureRef, own))
+	require.NoError(t, f.pushTip("bob", releaseRef, own))
+	merge := f.buildMerge(own, f.PushFiles("main", f.base, files{configPath: "alice"}), files{notesPath: "merged"})
+	require.NoError(t, f.pushTip("bob", releaseRef, merge), "rule 1 does not match the trunk, and the release keeps its version")
+
+	f.protectMaps("refs/heads/*")
+	requireRuleRefusal(t, f.pushTip("bob", featureRef, merge), api.CodeForbidden, 2)
+	require.NoError(t, f.pushTip("alice", featureRef, merge))
+	require.NoError(t, f.pushTip("bob", featureRef, f.BuildCommit(merge, files{notesPath: "later"})))
+}
+
+func TestARescueBranchSavesADeniedChangeAndPassesItToNoOtherBranch(t *testing.T) {
+	const scope = "rescue/bob/1"
+	f := startFixture(t)
+	f.protectMaps("refs/heads/*")
+	f.addRule(api.Rule{Ref: "refs/heads/r*", Actions: []api.RefAction{api.RefActionCreate}})
+	edit := f.BuildCommit(f.base, files{configPath: "bob"})
+	requireRuleRefusal(t, f.createInScope("bob", "refs/heads/rescue/alice/1", "other", edit), api.CodeForbidden, 2)
+	require.NoError(t, f.createInScope("bob", "refs/heads/"+scope, scope, edit))
+
+	requireRuleRefusal(t, f.createInScope("bob", featureRef, scope, edit), api.CodeForbidden, 1)
+	require.NoError(t, f.createInScope("bob", featureRef, scope, f.base))
+	requireRuleRefusal(t, f.pushTip("bob", featureRef, edit), api.CodeForbidden, 1)
+	requireRuleRefusal(t, f.pushTip("bob", submitRef, edit), api.CodeForbidden, 1)
+}
+
+func TestTheAdvisedReviewRefIsAllowedAndItsPusherCannotApprove(t *testing.T) {
+	for refPattern, expectedPrefix := range map[string]string{mainRef: "refs/heads/review/", "refs/heads/*": "refs/review/"} {
+		f := startFixture(t)
+		f.addRule(api.Rule{Ref: refPattern, Path: "Maps", RequiredStatuses: []string{"review"}, StatusAuthors: []string{"leads"}, ExcludesPusher: true})
+		commit := f.BuildCommit(f.base, files{configPath: "alice"})
+		reviewRef := expectedPrefix + commit.String()[:12]
+		require.ErrorContains(t, f.pushTip("alice", submitRef, commit), reviewRef)
+		require.NoError(t, f.pushTip("alice", reviewRef, commit))
+
+		f.setStatus("alice", commit, "review", api.StatusSuccess)
+		require.ErrorContains(t, f.pushTip("bob", submitRef, commit), "not set by alice or bob")
+		f.setStatus("carol", commit, "review", api.StatusSuccess)
+		require.NoError(t, f.pushTip("bob", submitRef, commit))
 	}
 }

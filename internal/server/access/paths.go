@@ -45,7 +45,7 @@ func checkPath(current *evaluation.Session, action api.RefAction, branch, path s
 	}
 	request := policy.Request{User: getCaller(current), Action: action, Ref: refname.GetBranchRef(branch), Path: path}
 	if denial := rules.Decide(request); denial != nil {
-		return denial.Explain(request, oid.Zero)
+		return rules.Explain(denial, request, oid.Zero)
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package access
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -13,6 +15,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
 )
 
 // A path rule compares a branch's old and new tips, so it holds for every way in which a file can change:
@@ -33,8 +36,9 @@ type PushCheck struct {
 // refUpdate is a command and the statuses that count for it.
 type refUpdate struct {
 	gitproto.Command
-	revision oid.ID
-	statuses []policy.Status
+	revision   oid.ID
+	statuses   []policy.Status
+	publishers []string
 }
 
 // NewPushCheck returns nil if the repository has no rules.
@@ -58,7 +62,10 @@ func (c *PushCheck) CheckCommand(command gitproto.Command, revision oid.ID) (err
 		if update.revision, _, err = c.objects.Git.PeelTag(revision); err != nil {
 			return err
 		}
-		update.statuses = readStatuses(c.objects.Session, update.revision)
+		update.statuses, update.publishers = readStatuses(c.objects.Session, update.revision), listPublishers(c.objects.Session, update.revision)
+	}
+	if c.isRescue(update) {
+		return nil
 	}
 	action, err := c.classifyCommand(command)
 	if err != nil {
@@ -79,7 +86,7 @@ func (c *PushCheck) CheckCommand(command gitproto.Command, revision oid.ID) (err
 func (c *PushCheck) CheckPlan(plan *chain.Plan) error {
 	for _, branch := range plan.Branches {
 		update := c.updates[refname.GetBranchRef(branch.Branch)]
-		if update == nil || update.New.IsZero() {
+		if update == nil || update.New.IsZero() || c.isRescue(update) {
 			continue
 		}
 		if _, exists := c.objects.Keys.Branch(update.Ref).Get(c.objects.Reader); !exists || update.Old.IsZero() {
@@ -109,6 +116,12 @@ func isExemptRef(name string) bool {
 	return refname.IsPrivate(name) || strings.HasPrefix(name, refname.DivergedPrefix) || strings.HasPrefix(name, refname.ReplayedPrefix)
 }
 
+// isRescue reports the creation of one of the caller's rescue branches, which must save even work that no rule allows.
+// Its new links are still checked, and it is never a policy.Request.SourceRef.
+func (c *PushCheck) isRescue(update *refUpdate) bool {
+	return refname.IsBranchCreation(update.Command) && chain.IsRescueBranchOf(c.user.Name, state.GetBranchName(update.Ref))
+}
+
 func (c *PushCheck) classifyCommand(command gitproto.Command) (api.RefAction, error) {
 	switch {
 	case command.Old.IsZero():
@@ -132,7 +145,7 @@ func (c *PushCheck) decide(update *refUpdate, request policy.Request) error {
 	if policy.SelectDenial(c.denial, denial) == c.denial {
 		return nil
 	}
-	c.denial, c.refusal = denial, denial.Explain(request, update.revision)
+	c.denial, c.refusal = denial, c.policy.Explain(denial, request, update.revision)
 	if denial.Context == "" {
 		return c.refusal
 	}
@@ -140,7 +153,7 @@ func (c *PushCheck) decide(update *refUpdate, request policy.Request) error {
 }
 
 func (c *PushCheck) completeRequest(update *refUpdate, request policy.Request) policy.Request {
-	request.User, request.Ref, request.Statuses = c.user, update.Ref, update.statuses
+	request.User, request.Ref, request.Statuses, request.Publishers = c.user, update.Ref, update.statuses, update.publishers
 	return request
 }
 
@@ -153,40 +166,64 @@ func (c *PushCheck) checkChanges(update *refUpdate, scopeName string) error {
 	if err != nil {
 		return err
 	}
-	decideChange := func(path string) error {
-		return c.decide(update, policy.Request{Action: policy.ActionChange, Path: path})
-	}
 	if trunk == update.Ref && !update.Old.IsZero() {
-		return c.visitChanges(update.Old, update.New, decideChange)
+		return c.visitChanges(update.Old, update.New, c.newDecider(update, ""))
 	}
-	if update.Old.IsZero() {
-		return c.visitOwnChanges(update.New, trunkTip, decideChange)
+	sourceRef := trunk
+	if chain.IsRescueBranch(state.GetBranchName(trunk)) {
+		sourceRef = ""
 	}
-	// Only denied paths are kept, so a merge of a large trunk takes no memory for its other files.
-	isOwnChange := map[string]bool{}
-	var deniedPaths []string
-	err = c.visitChanges(update.Old, update.New, func(path string) error {
-		if c.policy.Decide(c.completeRequest(update, policy.Request{Action: policy.ActionChange, Path: path})) != nil {
-			deniedPaths, isOwnChange[path] = append(deniedPaths, path), false
-		}
-		return nil
-	})
-	if err != nil || len(deniedPaths) == 0 {
+	if !update.Old.IsZero() {
+		return c.checkSideBranch(update, sourceRef, trunkTip)
+	}
+	if err := c.visitOwnChanges(update.New, trunkTip, c.newDecider(update, "")); err != nil {
 		return err
 	}
-	markOwnChange := func(path string) error {
-		if _, isDenied := isOwnChange[path]; isDenied {
-			isOwnChange[path] = true
-		}
-		return nil
-	}
-	if err := cmp.Or(c.visitOwnChanges(update.Old, trunkTip, markOwnChange), c.visitOwnChanges(update.New, trunkTip, markOwnChange)); err != nil {
+	// Any writer can create a scope, so the changes of its trunk are exempt only from the rules that have decided them there.
+	defaultTrunk, defaultTip, err := c.findTrunk(chain.DefaultScope)
+	if err != nil || defaultTrunk == trunk {
 		return err
 	}
-	for _, path := range deniedPaths {
+	return c.visitOwnChanges(update.New, defaultTip, c.newDecider(update, sourceRef))
+}
+
+// newDecider returns a function that decides a change of one path by update.
+func (c *PushCheck) newDecider(update *refUpdate, sourceRef string) func(path string) error {
+	return func(path string) error {
+		return c.decide(update, policy.Request{Action: policy.ActionChange, Path: path, SourceRef: sourceRef})
+	}
+}
+
+// checkSideBranch decides an update of an existing branch that is no trunk. sourceRef is empty if no rule has decided trunkTip.
+func (c *PushCheck) checkSideBranch(update *refUpdate, sourceRef string, trunkTip oid.ID) error {
+	// The sets have only denied paths, so a merge of a large trunk takes no memory for its other files.
+	isChanged, isOwnBefore, isOwnAfter := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	collectDenied := func(paths map[string]bool) func(string) error {
+		return func(path string) error {
+			if c.policy.Decide(c.completeRequest(update, policy.Request{Action: policy.ActionChange, Path: path})) != nil {
+				paths[path] = true
+			}
+			return nil
+		}
+	}
+	err := cmp.Or(c.visitChanges(update.Old, update.New, collectDenied(isChanged)), c.visitOwnChanges(update.New, trunkTip, collectDenied(isOwnAfter)))
+	if err != nil || len(isChanged)+len(isOwnAfter) == 0 {
+		return err
+	}
+	if err := c.visitOwnChanges(update.Old, trunkTip, collectDenied(isOwnBefore)); err != nil {
+		return err
+	}
+	denied := maps.Clone(isChanged)
+	maps.Copy(denied, isOwnAfter)
+	for _, path := range slices.Sorted(maps.Keys(denied)) {
 		request := policy.Request{Action: policy.ActionChange, Path: path}
-		if !isOwnChange[path] { // The branch has a version of the trunk both before and after the update.
-			request.SourceRef = trunk
+		switch {
+		case !isChanged[path] && isOwnBefore[path]:
+			continue
+		case !isChanged[path]: // A merge keeps the branch's version, and so reverts the trunk's change when the branch lands.
+			request.DiscardedRef = sourceRef
+		case !isOwnBefore[path] && !isOwnAfter[path]: // The branch has a version of the trunk both before and after the update.
+			request.SourceRef = sourceRef
 		}
 		if err := c.decide(update, request); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/access/policy"
 	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -93,4 +94,17 @@ func readStatuses(current *evaluation.Session, commit oid.ID) (statuses []policy
 		}
 	}
 	return statuses
+}
+
+// listPublishers returns the users who brought commit to a branch, or to a ref of policy.ListReviewRefs.
+func listPublishers(current *evaluation.Session, commit oid.ID) (names []string) {
+	if name, _ := current.Keys.CommitPusher(commit).Get(current.Reader); name != "" {
+		names = append(names, name)
+	}
+	for _, refName := range policy.ListReviewRefs(commit) {
+		if ref, _ := current.Keys.Ref(refName).Get(current.Reader); ref.Tip == commit && !refname.IsBranch(refName) {
+			names = append(names, ref.Pusher)
+		}
+	}
+	return names
 }

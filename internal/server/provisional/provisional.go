@@ -181,8 +181,7 @@ func (s *Service) checkProvisionalPush(current *evaluation.Session, attempt *pus
 		return err
 	}
 	rules.Ledger = provisionalLedger{evaluation.Ledger{Session: current, BaseTips: baseTips}, input.plans}
-	// The replay requires the statuses of the journaled tips, so this check does too.
-	input.plan, err = attempt.PlanAllowedBranches(objects, rules, attempt.Commands, nil)
+	input.plan, err = attempt.PlanAllowedBranches(objects, rules, attempt.Commands)
 	if err != nil {
 		return err
 	}
@@ -214,6 +213,7 @@ func (s *Service) checkProvisionalUpdates(objects *evaluation.History, attempt *
 		// A push in doubt may have committed and been discarded since it began. The replay must see that as a later change.
 		updates[index] = pushjournal.Update{
 			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, IsSubmit: attempt.IsSubmit, BranchScope: branch.Scope,
+			SubmittedTip:    attempt.ClientTips[command.Ref],
 			BranchEpoch:     min(objects.Keys.Branch(command.Ref).GetVersion(objects.View), attempt.StartSequence),
 			DeletionVersion: min(objects.Keys.BranchDeletion(command.Ref).GetVersion(objects.View), attempt.StartSequence),
 		}

@@ -130,7 +130,7 @@ func (s *Service) replayPush(current *evaluation.Session, entry *pushjournal.Ent
 	attempt.ClientTips = map[string]oid.ID{}
 	var automaticMerges []oid.ID
 	for index, update := range entry.Updates {
-		attempt.ClientTips[string(update.Ref)] = update.NewTip
+		attempt.ClientTips[string(update.Ref)] = cmp.Or(update.SubmittedTip, update.NewTip)
 		if !isDefaultScopeOutdated(current, entry, update) {
 			attempt.JournaledScopes[string(update.Ref)] = update.NewBranchScope
 		}

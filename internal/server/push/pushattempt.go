@@ -83,7 +83,7 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if p.Prepared != nil {
 		objects.Prepared = &p.Prepared.PreparedContent
 	}
-	if p.Plan, err = p.PlanAllowedBranches(objects, rules, commands, p.ClientTips); err != nil {
+	if p.Plan, err = p.PlanAllowedBranches(objects, rules, commands); err != nil {
 		return err
 	}
 	if err := protectRefs(objects, p.Plan, commands, p.Options); err != nil {

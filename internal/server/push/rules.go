@@ -6,16 +6,13 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/gitproto"
-	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/refname"
 )
 
-// PlanAllowedBranches is PlanBranches, and refuses the commands that a rule of the repository denies. clientTips is Attempt.ClientTips.
-func (p *Attempt) PlanAllowedBranches(
-	objects *evaluation.History, rules chain.Rules, commands []gitproto.Command, clientTips map[string]oid.ID,
-) (*chain.Plan, error) {
+// PlanAllowedBranches is PlanBranches, and refuses the commands that a rule of the repository denies.
+func (p *Attempt) PlanAllowedBranches(objects *evaluation.History, rules chain.Rules, commands []gitproto.Command) (*chain.Plan, error) {
 	check := access.NewPushCheck(objects, rules.Ledger)
 	// The stage of a large submit has passed the rules. The merge that follows it has only other users' changes.
 	if check == nil || objects.Staged != nil {
@@ -30,7 +27,7 @@ func (p *Attempt) PlanAllowedBranches(
 				return nil, err
 			}
 		}
-		if err := check.CheckCommand(command, cmp.Or(clientTips[command.Ref], command.New)); err != nil {
+		if err := check.CheckCommand(command, cmp.Or(p.ClientTips[command.Ref], command.New)); err != nil {
 			return nil, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/input"
+	"causal.example/causal/internal/server/scopes"
 	"causal.example/causal/internal/server/withdrawal"
 	"causal.example/causal/internal/storage/state"
 )
@@ -171,7 +172,11 @@ func checkTrunkFile(current *evaluation.Session, scopeName, typedPath string) (c
 	if err != nil {
 		return chain.LockCheck{}, err
 	}
-	scope, _ := current.Keys.Scope(scopeName).Get(current.View)
+	// ResolveFile accepts the default scope before the first push.
+	scope, err := scopes.FindScope(current, scopeName)
+	if err != nil {
+		return chain.LockCheck{}, err
+	}
 	return rules.CheckFile(chain.LockQuery{Scope: scopeName, Path: path, Tip: current.GetTrunkTip(current.View, scope)})
 }
 

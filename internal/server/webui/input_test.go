@@ -58,3 +58,12 @@ func TestAPagePastTheEndShowsTheLastPage(t *testing.T) {
 		require.NotContains(t, body, `rel="next"`, pageName)
 	}
 }
+
+func TestAFilesPagesAreNotFoundBeforeTheFirstPush(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	s := &studio{t: t, cluster: cluster, Repository: cluster.NewRepository()}
+	for _, pageName := range []string{"chain", "retract"} {
+		s.requireStatus(http.StatusNotFound, "alice", pageName+"?path="+mapPath, nil, nil)
+	}
+}

@@ -67,6 +67,8 @@ type Update struct {
 	NewBranchScope string `json:"new_branch_scope,omitempty"`
 	// IsSubmit reports that NewTip is a submitted commit, or its merge into OldTip.
 	IsSubmit bool `json:"is_submit,omitempty"`
+	// SubmittedTip is the commit that the client submitted, or zero. NewTip's parents cannot tell, since a client can submit a merge.
+	SubmittedTip oid.ID `json:"submitted_tip,omitzero"`
 	// SubmittedCommits is set only in entries of releases that rebased submits. It has the original ids of the commits that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
 }

@@ -5,14 +5,6 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// These continue the tables of schema.go. The values are the disk format.
-const (
-	tableGroup   byte = 0x50
-	tableRule    byte = 0x51
-	tablePushLog byte = 0x52
-	tableStatus  byte = 0x53
-)
-
 // Group is a named set of users. Its members are the users whose User.Groups have its name, and each
 // change of them rewrites this record. A Group is never deleted, so no user inherits its name in a rule.
 type Group struct {

@@ -55,6 +55,10 @@ const (
 	tableLastRelease    byte = 0x3e
 	tableAttributes     byte = 0x3f
 	tableOutcome        byte = 0x40
+	tableGroup          byte = 0x50
+	tableRule           byte = 0x51
+	tablePushLog        byte = 0x52
+	tableStatus         byte = 0x53
 	tablePendingRestore byte = 0x58
 	tableTombstone      byte = 0x60
 	tablePurgeIntent    byte = 0x61

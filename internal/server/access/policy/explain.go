@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -19,9 +20,15 @@ func DescribeRule(rule api.Rule) string {
 	return fmt.Sprintf("%d (%s)", rule.ID, patterns)
 }
 
-// Explain returns the refusal of request, whose statuses are those of revision. Its first
+// ListReviewRefs returns the refs at which a refusal can advise to publish revision. The last is no branch, so no path rule applies to it.
+func ListReviewRefs(revision oid.ID) []string {
+	name := "review/" + revision.String()[:12]
+	return []string{api.BranchRefPrefix + name, "refs/" + name}
+}
+
+// Explain returns the refusal of request for denial, whose statuses are those of revision. Its first
 // line is complete by itself, because Git's status line and a diverged ref keep only that.
-func (d *Denial) Explain(request Request, revision oid.ID) *api.Refusal {
+func (p *Policy) Explain(denial *Denial, request Request, revision oid.ID) *api.Refusal {
 	branch, isBranch := strings.CutPrefix(request.Ref, api.BranchRefPrefix)
 	target := explain.FormatName(request.Ref)
 	if isBranch {
@@ -32,12 +39,25 @@ func (d *Denial) Explain(request Request, revision oid.ID) *api.Refusal {
 	if request.Path != "" {
 		target = explain.FormatName(request.Path) + " on " + target
 	}
-	refusal := d.explainUser(request, target)
-	if d.Context != "" {
-		refusal = d.explainStatus(request, target, revision)
+	refusal := denial.explainUser(request, target)
+	if denial.Context != "" {
+		refusal = denial.explainStatus(request, target, revision, p.findReviewRef(request, revision))
 	}
-	refusal.Path, refusal.Branch, refusal.RuleID = request.Path, branch, d.Rule.ID
+	refusal.Path, refusal.Branch, refusal.RuleID = request.Path, branch, denial.Rule.ID
 	return refusal
+}
+
+// findReviewRef returns the first of ListReviewRefs that request.User may create without a status, or "".
+func (p *Policy) findReviewRef(request Request, revision oid.ID) string {
+	for _, refName := range ListReviewRefs(revision) {
+		creation := Request{User: request.User, Action: api.RefActionCreate, Ref: refName}
+		change := Request{User: request.User, Action: ActionChange, Ref: refName, Path: request.Path}
+		checksPath := request.Path != "" && strings.HasPrefix(refName, api.BranchRefPrefix)
+		if p.Decide(creation) == nil && (!checksPath || p.Decide(change) == nil) {
+			return refName
+		}
+	}
+	return ""
 }
 
 func formatVerb(action api.RefAction) string {
@@ -63,13 +83,15 @@ func (d *Denial) explainUser(request Request, target string) *api.Refusal {
 		"An admin can change the rules and the groups.")
 }
 
-func (d *Denial) explainStatus(request Request, target string, revision oid.ID) *api.Refusal {
+func (d *Denial) explainStatus(request Request, target string, revision oid.ID, reviewRef string) *api.Refusal {
 	requirement := fmt.Sprintf("status %q", d.Context)
 	if len(d.Rule.StatusAuthors) > 0 {
 		requirement += " from " + strings.Join(d.Rule.StatusAuthors, " or ")
 	}
 	if d.Rule.ExcludesPusher {
-		requirement += ", not set by " + request.User.Name + ","
+		pushers := slices.Concat(request.Publishers, []string{request.User.Name})
+		slices.Sort(pushers)
+		requirement += ", not set by " + strings.Join(slices.Compact(pushers), " or ") + ","
 	}
 	fact := fmt.Sprintf("Rule %s requires %s to %s %s. On revision %s", DescribeRule(d.Rule), requirement, formatVerb(request.Action), target, revision)
 	switch d.Status.State {
@@ -78,8 +100,11 @@ func (d *Denial) explainStatus(request Request, target string, revision oid.ID) 
 	case api.StatusPending:
 		return advice.Refuse(api.CodeStatusPending, fact+" it is pending.")
 	default:
-		reviewRef := api.BranchRefPrefix + "review/" + revision.String()[:12]
-		return advice.Refuse(api.CodeStatusPending, fact+" it is missing.",
-			advice.NewRemedy("If no branch has that revision, publish it for its checks", advice.Run("git push origin", revision.String()+":"+reviewRef)))
+		refusal := advice.Refuse(api.CodeStatusPending, fact+" it is missing.")
+		if reviewRef != "" {
+			command := advice.Run("git push origin", revision.String()+":"+reviewRef)
+			advice.Append(refusal, advice.NewRemedy("If no branch has that revision, publish it for its checks", command))
+		}
+		return refusal
 	}
 }

@@ -51,6 +51,10 @@ type Request struct {
 	Path string
 	// SourceRef, if set, is the trunk from which Ref takes the change. A rule that matches it has decided the change there.
 	SourceRef string
+	// DiscardedRef, if set, is the trunk whose change Ref merges and discards. Only the rules that match it apply.
+	DiscardedRef string
+	// Publishers are the users who brought the pushed revision to the server earlier.
+	Publishers []string
 	// Statuses are those of the pushed revision, oldest first.
 	Statuses []Status
 }
@@ -168,7 +172,10 @@ func (p *Policy) listMatchingRules(request Request) (matches []*rule) {
 		return nil
 	}
 	refKey, sourceKey := foldName(request.Ref), foldName(request.SourceRef)
-	return slices.DeleteFunc(matches, func(candidate *rule) bool { return !candidate.matchRef(refKey) || candidate.matchRef(sourceKey) })
+	return slices.DeleteFunc(matches, func(candidate *rule) bool {
+		return !candidate.matchRef(refKey) || candidate.matchRef(sourceKey) ||
+			request.DiscardedRef != "" && !candidate.matchRef(foldName(request.DiscardedRef))
+	})
 }
 
 func (p *Policy) appendPathMatches(matches []*rule, key filekey.Key) []*rule {
@@ -221,8 +228,8 @@ func (r *rule) excludesUser(user User) bool {
 // findStatus returns the newest status of context that counts for the rule, or zero.
 func (r *rule) findStatus(context string, request Request) Status {
 	for _, status := range slices.Backward(request.Statuses) {
-		isExcluded := r.ExcludesPusher && status.Author.Name == request.User.Name ||
-			len(r.StatusAuthors) > 0 && !status.Author.isAmong(r.StatusAuthors)
+		isPusher := status.Author.Name == request.User.Name || slices.Contains(request.Publishers, status.Author.Name)
+		isExcluded := r.ExcludesPusher && isPusher || len(r.StatusAuthors) > 0 && !status.Author.isAmong(r.StatusAuthors)
 		if status.Context == context && !isExcluded {
 			return status
 		}

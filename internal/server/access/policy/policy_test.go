@@ -141,7 +141,7 @@ func TestTheNewestStatusThatCountsDecides(t *testing.T) {
 		denial := rules.Decide(request)
 		assert.Equal(t, row.expectedRuleID, getRuleID(denial), name)
 		if denial != nil {
-			assert.Equal(t, row.expectedCode, denial.Explain(request, oid.ID{1}).Code, name)
+			assert.Equal(t, row.expectedCode, rules.Explain(denial, request, oid.ID{1}).Code, name)
 		}
 	}
 	assert.Nil(t, rules.Decide(Request{User: alice, Action: api.RefActionDelete, Ref: mainRef}))
@@ -150,7 +150,7 @@ func TestTheNewestStatusThatCountsDecides(t *testing.T) {
 func TestARefusalNamesTheRuleAndWhoIsAllowed(t *testing.T) {
 	rules := compileRules(t, api.Rule{Ref: mainRef, Path: "Maps/**", Allow: []string{"leads", "dave"}})
 	request := Request{User: bob, Action: ActionLock, Ref: mainRef, Path: "Maps/Harbor.umap"}
-	refusal := rules.Decide(request).Explain(request, oid.Zero)
+	refusal := rules.Explain(rules.Decide(request), request, oid.Zero)
 	firstLine, _, _ := strings.Cut(refusal.Message, "\n")
 	assert.Equal(t, "bob may not lock Maps/Harbor.umap on branch main: rule 1 (refs/heads/main, path Maps/**) allows only dave, leads.", firstLine)
 	assert.EqualValues(t, 1, refusal.RuleID)
