@@ -168,7 +168,7 @@ func (d *Driver) sendPush(
 			}
 		}
 		isRetry = true
-		messages, err := d.Offices[office].Endpoint.Push(user, push)
+		messages, err := d.pushOnce(office, user, push)
 		if err != nil {
 			return err
 		}
@@ -178,6 +178,19 @@ func (d *Driver) sendPush(
 		return nil
 	})
 	return replies, isUncertain, err
+}
+
+// pushOnce omits api.PushOptionLand for a release that lacks it, and that accepts the same push without it.
+func (d *Driver) pushOnce(office int, user *protocol.User, push protocol.Push) (messages string, err error) {
+	if !d.lacksLandOption.Load() {
+		messages, err = d.Offices[office].Endpoint.Push(user, push)
+		if err == nil || !strings.Contains(err.Error(), `Push option "`+api.PushOptionLand+`" is unknown`) {
+			return messages, err
+		}
+		d.lacksLandOption.Store(true)
+	}
+	push.Options = slices.DeleteFunc(slices.Clone(push.Options), func(option string) bool { return option == api.PushOptionLand })
+	return d.Offices[office].Endpoint.Push(user, push)
 }
 
 func isProvisional(messages string) bool { return strings.Contains(messages, api.ProvisionalPrefix) }

@@ -92,6 +92,8 @@ type Driver struct {
 	serialNumber    atomic.Uint64
 	// runTimeout is the longest duration of the current run, if its DrainTimeout exceeds protocol.RetryTimeout, or else 0.
 	runTimeout atomic.Int64
+	// lacksLandOption is set once the server has refused api.PushOptionLand as unknown.
+	lacksLandOption atomic.Bool
 }
 
 // NewDriver returns a driver for a target that holds exactly the generated repository.
