@@ -22,7 +22,8 @@ func IsPrivate(refName string) bool { return strings.HasPrefix(refName, PrivateP
 
 const (
 	// TagPrefix precedes a tag's name in its ref name.
-	TagPrefix            = "refs/tags/"
+	TagPrefix = "refs/tags/"
+	// RemoteTrackingPrefix precedes the remote and the branch in the name of a remote-tracking ref.
 	RemoteTrackingPrefix = "refs/remotes/"
 )
 

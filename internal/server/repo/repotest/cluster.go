@@ -45,8 +45,8 @@ func ListAdvisedCommands(diverged api.DivergedRef) (commands []string) {
 // ReplicaOfUser maps each user of a test to the name of their office's replica.
 var ReplicaOfUser = map[string]string{"alice": "a", "bob": "b", "carol": "c"}
 
+// The paths of SeedRepository.
 const (
-	// HarborMap, CastleMap and Script are the paths of SeedRepository.
 	HarborMap = "Maps/Harbor.umap"
 	CastleMap = "Maps/Castle.umap"
 	Script    = "Source/game.txt"
