@@ -72,3 +72,50 @@ func TestBlockedUpdateKeepsEmptyDirectoriesOfANestedRepository(t *testing.T) {
 	require.True(t, isBlocked && blocked.IsDirectory)
 	require.Empty(t, c.runGit("-C", "nested", "rev-parse", "--show-prefix"))
 }
+
+func TestUpdateKeepsContentThatTheIndexCannotShow(t *testing.T) {
+	t.Parallel()
+	for name, stage := range map[string]func(testClone){
+		"file in place of a submodule": func(c testClone) {
+			c.runGit("update-index", "--add", "--cacheinfo", "160000,"+c.runGit("rev-parse", "HEAD")+",asset")
+		},
+		"lines that a clean filter drops": func(c testClone) {
+			c.writeFile(".git/info/attributes", "asset filter=strip\n")
+			c.runGit("config", "filter.strip.clean", "grep -v output")
+			c.writeFile("asset", "code\n")
+			c.runGit("add", "asset")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, target := newCloneBeforeCommit(t, "asset", "new\n")
+			stage(c)
+			c.runGit("commit", "--message=old")
+			c.writeFile("asset", "code\noutput\n")
+			expected := c.readFiles()
+
+			require.ErrorAs(t, c.moveBranch(target), new(*BlockedError))
+
+			require.Equal(t, expected, c.readFiles())
+		})
+	}
+}
+
+func TestAbortStashesAFileInPlaceOfAnIncomingSubmodule(t *testing.T) {
+	t.Parallel()
+	c, target := newCloneBeforeCommit(t, "other", "text\n")
+	c.runGit("config", "user.name", "a")
+	c.runGit("config", "user.email", "a@example.com")
+	c.runGit("update-index", "--add", "--cacheinfo", "160000,"+target.String()+",asset")
+	c.runGit("commit", "--message=incoming")
+	c.runGit("reset", "--hard", target.String())
+	c.runGit("merge", "--no-commit", "ORIG_HEAD")
+	require.NoError(t, os.Remove(filepath.Join(c.git.Directory, "asset")))
+	c.writeFile("asset", "saved")
+	repo, err := gitrepo.Open(t.Context(), c.git.Directory)
+	require.NoError(t, err)
+
+	stashed, err := AbortOperation(t.Context(), repo)
+
+	require.NoError(t, err)
+	require.Equal(t, "saved", c.runGit("cat-file", "blob", stashed.Stash.String()+":asset"))
+}

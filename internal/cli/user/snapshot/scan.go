@@ -42,7 +42,8 @@ type Change struct {
 	IsUnstaged bool
 	// IsMissing reports a tracked file that is not on disk, with nothing staged.
 	IsMissing bool
-	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree.
+	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree,
+	// or a file or link in place of a submodule. Such a change is protected, and submitted only on request.
 	IsFlagged bool
 
 	isUnmerged bool
@@ -167,7 +168,8 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 	}
 	for _, difference := range staged {
 		old, entry := difference.Committed, difference.Staged
-		if isSubmodule := !old.Mode.IsBlob() && !entry.Mode.IsBlob(); entry.Stage != 0 || !isSubmodule && (!entry.IntentToAdd || old.Mode != 0) {
+		isSubmodule := !old.Mode.IsBlob() && !entry.Mode.IsBlob() && (entry.Mode == 0 || !repo.IsOnDisk(entry.Path))
+		if entry.Stage != 0 || !isSubmodule && (!entry.IntentToAdd || old.Mode != 0) {
 			changes[entry.Path] = Change{Path: entry.Path, IsStaged: true, IsUnstaged: entry.Stage != 0, isUnmerged: entry.Stage != 0}
 		}
 	}
@@ -179,11 +181,12 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 	addChange := func(file WorkingFile) {
 		change := changes[file.Path]
 		change.Path, change.IsUnstaged, change.IsMissing = file.Path, true, file.IsAbsent() && !change.IsStaged
-		change.IsFlagged = file.staged.AssumeUnchanged || file.staged.SkipWorktree
+		change.IsFlagged = file.staged.AssumeUnchanged || file.staged.SkipWorktree || file.staged.Mode == object.ModeGitlink
 		changes[file.Path] = change
 	}
 	for _, file := range files {
-		if file.err != nil || file.Mode != file.staged.Mode || file.ID.IsZero() || file.staged.IntentToAdd || !file.hasContentOf(repo, file.staged.ID) {
+		if file.err != nil || file.Mode != file.staged.Mode || file.ID.IsZero() || file.staged.IntentToAdd ||
+			file.mayHaveDroppedContent || !file.hasContentOf(repo, file.staged.ID) {
 			addChange(file)
 		} else {
 			unedited = append(unedited, file)
@@ -214,7 +217,9 @@ func compareEntries(
 	hasher, err := newFileHasher(repo, index, false)
 	var mutex sync.Mutex
 	var undecidedPaths []string
-	hasFile := func(entry *gitindex.Entry) bool { return entry.Stage == 0 && entry.Mode.IsBlob() && isSelected(entry) }
+	hasFile := func(entry *gitindex.Entry) bool {
+		return entry.Stage == 0 && entry.Mode != object.ModeTree && isSelected(entry)
+	}
 	repo.GetWorktree().LstatEntries(entries, hasFile, func(entry *gitindex.Entry, info fs.FileInfo, statError error) {
 		file, isMatching := WorkingFile{Info: info, staged: *entry}, false
 		if file.Path = entry.Path; statError == nil {
@@ -222,7 +227,8 @@ func compareEntries(
 			// Size 0 can be the mark of a racy entry.
 			isMatching = file.Mode == entry.Mode && entry.Stat.Matches(gitindex.NewStat(info)) && (entry.Stat.Size != 0 || entry.ID == object.EmptyBlobID)
 		}
-		isOmitted := file.IsAbsent() && (entry.SkipWorktree || entry.AssumeUnchanged) && (statError == nil || !worktree.MayExist(statError))
+		needsNoFile := entry.SkipWorktree || entry.AssumeUnchanged || entry.Mode == object.ModeGitlink
+		isOmitted := file.IsAbsent() && needsNoFile && (statError == nil || !worktree.MayExist(statError))
 		if isOmitted || isMatching && !index.IsRacy(*entry) || onlyMatching && !isMatching {
 			return
 		}

@@ -40,7 +40,10 @@ type WorkingFile struct {
 	staged gitindex.Entry
 	// unwrittenBlob is the blob if it is known and the object database may lack it.
 	unwrittenBlob []byte
-	err           error
+	// mayHaveDroppedContent reports a file with a customConversion whose size has changed since it was staged.
+	// Like Git, a scan takes it for modified even if its blob is the same.
+	mayHaveDroppedContent bool
+	err                   error
 }
 
 // ExamineFiles reads each of paths, whatever its flags in the index. With isStored it also stores the blobs and LFS objects.
@@ -86,6 +89,8 @@ const (
 	lineEndConversion
 	// LFSConversion is the standard filter of Git LFS, which package lfsstore implements.
 	LFSConversion
+	// customConversion is another filter than that of Git LFS. It may drop content, such as the outputs of a notebook.
+	customConversion
 	otherConversion
 )
 
@@ -104,6 +109,8 @@ func NewConversionFinder(repo *gitrepo.Repository, readFile attributes.ReadFunc)
 		switch filter, text := states[0], states[3]; {
 		case filter == "=lfs" && hasStandardLFS && !isUsed(states[2]):
 			return LFSConversion, nil
+		case filter != "=lfs" && isUsed(filter):
+			return customConversion, nil
 		case slices.ContainsFunc(states[:3], isUsed):
 			return otherConversion, nil
 		case text != gitattr.Unset && (convertsByDefault || slices.ContainsFunc(states[3:], isSpecified)):
@@ -192,7 +199,9 @@ func (h fileHasher) hashFile(ctx context.Context, file *WorkingFile) error {
 	worktree.WaitForNextTick(info)
 	var pointer []byte
 	switch absolutePath := h.repo.GetAbsolutePath(file.Path); {
-	case conversion == otherConversion:
+	case conversion == otherConversion, conversion == customConversion:
+		recordedSize := file.staged.Stat.Size
+		file.mayHaveDroppedContent = conversion == customConversion && recordedSize != 0 && recordedSize != uint32(info.Size())
 		return nil
 	case conversion == LFSConversion:
 		clean := lfsstore.HashFile
