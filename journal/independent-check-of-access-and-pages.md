@@ -14,6 +14,9 @@ Method: the promises of docs/access.md and docs/web.md were listed, the code was
 | The advice for a missing status is refused by the same rule | On the cluster | It always named `refs/heads/review/ID` | It names the first ref that the rules allow, which can be `refs/review/ID` |
 | A cut-off office refuses an approved submit whose branch has moved | In the code | The status was required on the server's merge, which the user never has | The journal records the submitted commit |
 | The pages `chain` and `retract` answer 500 before the first push | On the cluster | The default scope was assumed to exist | 404 |
+| A rule for `Maps/[É]*` is accepted, and does not match the names that it appears to | In a unit test | Brackets match one byte, as in Git | Such a pattern is refused |
+
+The tests of the first six fail on the code before the fixes.
 
 Rejected for the sixth: taking the second parent of the journaled merge, as `FindMergedSubmit` does. A client can submit its own merge
 with those parents and any tree, and would reuse the status. Rejected for the third: recording `CommitPusher` for refs that are no branches.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -74,6 +75,9 @@ func checkRefPattern(pattern string) error {
 	return nil
 }
 
+// nonASCIIClass matches a bracket expression with a character of several bytes, which it could never match as a whole.
+var nonASCIIClass = regexp.MustCompile(`\[[^\]]*[[:^ascii:]][^\]]*\]`)
+
 // normalizePath takes a backslash for a separator, as a lock request does.
 func normalizePath(typedPattern string) (string, error) {
 	pattern := strings.ReplaceAll(strings.TrimSpace(typedPattern), `\`, "/")
@@ -85,6 +89,10 @@ func normalizePath(typedPattern string) (string, error) {
 	if !isValid || hasDotName || strings.HasPrefix(pattern, "!") || strings.ContainsFunc(pattern, unicode.IsControl) {
 		return "", api.Refusef(api.CodeInvalid,
 			"Path pattern %q must have the syntax of .gitignore without negation, such as Content/Maps/** or *.umap.", typedPattern)
+	}
+	if nonASCIIClass.MatchString(pattern) {
+		return "", api.Refusef(api.CodeInvalid,
+			"In path pattern %q, brackets match one ASCII character. Use * or one rule for each name, and [[] for a literal bracket.", typedPattern)
 	}
 	return pattern, nil
 }

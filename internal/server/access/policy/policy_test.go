@@ -163,6 +163,7 @@ func TestNormalizeRefusesARuleThatCannotHaveItsApparentEffect(t *testing.T) {
 		{Ref: mainRef, Path: " "}, {Ref: mainRef, Path: "/"}, {Ref: mainRef, Path: "a["}, {Ref: mainRef, Path: "!a"},
 		{Ref: mainRef, Path: "a//b"}, {Ref: mainRef, Path: "../a"}, {Ref: mainRef, Path: "a\nb"}, {Ref: "refs/tags/*", Path: "a"},
 		{Ref: mainRef, Path: "a", Actions: []api.RefAction{"push"}}, {Ref: mainRef, Actions: []api.RefAction{"lock"}},
+		{Ref: mainRef, Path: "Maps/[ÉE]*"},
 		{Ref: mainRef, ExcludesPusher: true}, {Ref: mainRef, RequiredStatuses: []string{""}},
 		{Ref: mainRef, RequiredStatuses: []string{"build"}, Actions: []api.RefAction{"delete"}},
 		{Ref: mainRef, Allow: make([]string, MaxListLength+1)},
