@@ -27,6 +27,8 @@ const (
 	// it goes overlaps the disk with the network, and bounds the dirty pages that
 	// an fsync of the Raft log on the same disk can have to wait for.
 	syncSegmentSize = 8 << 20
+	// writebackSegmentSize is how many of those bytes go to the device at once.
+	writebackSegmentSize = 512 << 10
 )
 
 // Directory is a Store on a local file system, used by one process at a time.
@@ -107,8 +109,17 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 	}
 	var syncs errgroup.Group
 	syncs.SetLimit(1)
-	err := spool.fill(ctx, body, syncSegmentSize, func(*io.SectionReader) error {
-		syncs.Go(func() error { return runGated(ctx, spool.file.Sync) })
+	err := spool.fill(ctx, body, writebackSegmentSize, func(segment *io.SectionReader) error {
+		_, offset, length := segment.Outer()
+		end := offset + length
+		if end > writebackSegmentSize {
+			if err := durable.AdvanceWriteback(spool.file); err != nil {
+				return err
+			}
+		}
+		if end == spool.object.Size || end%syncSegmentSize == 0 {
+			syncs.Go(func() error { return runGated(ctx, spool.file.Sync) })
+		}
 		return nil
 	})
 	if err := errors.Join(err, syncs.Wait()); err != nil {
