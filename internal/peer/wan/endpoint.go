@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,7 +48,9 @@ type Endpoint struct {
 	net.Listener
 	// socket is nil if the endpoint uses only TCP.
 	socket *net.UDPConn
-	reader sync.WaitGroup
+	// bulkSocket, unless it is nil, serves the Bulk connections, so that no urgent datagram queues behind theirs.
+	bulkSocket *net.UDPConn
+	reader     sync.WaitGroup
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -66,11 +69,17 @@ func Listen(address string) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Listener: listener, socket: socket, conns: map[connKey]*conn{}}
-	e.reader.Go(func() {
-		readDatagrams(socket, func(id connectionID) *conn { return e.findConn(connKey{id, false}) })
-	})
+	e := &Endpoint{Listener: listener, socket: socket, bulkSocket: bindBulkSocket(socket), conns: map[connKey]*conn{}}
+	for _, socket := range e.listSockets() {
+		e.reader.Go(func() {
+			readDatagrams(socket, func(id connectionID) *conn { return e.findConn(connKey{id, false}) })
+		})
+	}
 	return e, nil
+}
+
+func (e *Endpoint) listSockets() []*net.UDPConn {
+	return slices.DeleteFunc([]*net.UDPConn{e.socket, e.bulkSocket}, func(socket *net.UDPConn) bool { return socket == nil })
 }
 
 // ListenTCP returns an endpoint that neither sends nor receives datagrams.
@@ -92,8 +101,8 @@ func (e *Endpoint) Close() error {
 		c.end()
 	}
 	err := e.Listener.Close()
-	if e.socket != nil {
-		err = errors.Join(err, e.socket.Close())
+	for _, socket := range e.listSockets() {
+		err = errors.Join(err, socket.Close())
 	}
 	e.reader.Wait()
 	return err
@@ -157,9 +166,17 @@ func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class 
 	return &directConn{Conn: tcp, class: class, path: path, hostPort: hostPort}, err
 }
 
-func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn, error) {
-	var id connectionID
+// classMask selects the Class in the first byte of a connectionID.
+const classMask = 1
+
+func generateConnectionID(class Class) (id connectionID) {
 	rand.Read(id[:])
+	id[0] = id[0]&^classMask | byte(class)
+	return id
+}
+
+func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn, error) {
+	id := generateConnectionID(class)
 	if _, err := tcp.Write(append([]byte{greetingPackets, byte(class)}, id[:]...)); err != nil {
 		return nil, err
 	}
@@ -233,6 +250,9 @@ func (e *Endpoint) Negotiate(ctx context.Context, tcp net.Conn) (_ net.Conn, err
 	if kind == greetingPackets {
 		c := newConn(tcp, newStream(id, class, NewPath()))
 		c.udp.socket = e.socket
+		if class == Bulk && e.bulkSocket != nil {
+			c.udp.socket = e.bulkSocket // Writes to one socket take turns.
+		}
 		return c, e.startConn(c)
 	}
 	c := e.findConn(connKey{id, false})

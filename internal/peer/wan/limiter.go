@@ -18,6 +18,10 @@ const (
 	departureMargin             = 0.05
 	// An older capacity may be that of a busy machine, so minGain grows by each capacityLifetime of its age.
 	capacityLifetime, maxAgeFactor = 2 * time.Second, 8
+	// A transfer that is shorter than shortTransferDuration ends before the news of an excessive rate can return.
+	// For capacityHold after a measurement of the capacity, such transfers take at most heldShare of it.
+	shortTransferDuration, capacityHold = time.Second, 30 * time.Second
+	heldShare                           = 0.92
 )
 
 // limiterSettings describe one kind of traffic. Rates are bytes per second.
@@ -46,6 +50,8 @@ type limiter struct {
 	episodeCapacity float64
 	// busyUntil is when the bytes charged so far have left at rate.
 	busyUntil time.Duration
+	// busySince is when the traffic resumed after its last pause.
+	busySince time.Duration
 	// holdUntil is when the effect of the last reduction can be seen.
 	holdUntil time.Duration
 	// sentBytes and wasLimited describe the current interval.
@@ -107,6 +113,13 @@ func (l *limiter) reduceRate(now time.Duration, c congestion) {
 func (l *limiter) hasYielded(fairRate float64) bool {
 	const tolerance = 1.15
 	return l.sentBytes == 0 || l.rate <= tolerance*max(fairRate, l.minRate)
+}
+
+// holdShortTransfer keeps a short transfer from building a queue. peakRate is the highest delivery rate of the link.
+func (l *limiter) holdShortTransfer(now time.Duration, peakRate float64) {
+	if l.capacityAt != 0 && now-l.capacityAt < capacityHold && l.busyUntil-l.busySince < shortTransferDuration {
+		l.rate = min(l.rate, heldShare*max(l.capacity, peakRate))
+	}
 }
 
 // raiseRate reacts to an interval of duration, which is roundTripCount round trips, without congestion.

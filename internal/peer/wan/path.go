@@ -163,7 +163,7 @@ func (p *Path) chargeOriginals(now time.Duration, class Class, byteCount, retran
 	l := &p.limiters[limiterByClass[class]]
 	if roundTrip := p.getRecentRoundTrip(); now-l.busyUntil > roundTrip {
 		// After a pause, the delivery rate says nothing of the link until these bytes have been acknowledged.
-		l.holdUntil = now + roundTrip + minIntervalDuration
+		l.busySince, l.holdUntil = now, now+roundTrip+minIntervalDuration
 	}
 	busyUntil := l.charge(now, byteCount)
 	if *turnBytes += byteCount; l.getDuration(float64(*turnBytes)) < turnDuration {
@@ -331,6 +331,9 @@ func (p *Path) adjustRates(now time.Duration, o observation, queueDelay time.Dur
 			l.reduceRate(now, state)
 		default:
 			l.raiseRate(now, o.duration, roundTripCount)
+			if index == bulkLimiter {
+				l.holdShortTransfer(now, p.share.capacity)
+			}
 		}
 		l.rate = min(max(l.rate, fairRate), l.maxRate)
 		state.availableRate -= l.sentBytes / o.duration.Seconds()

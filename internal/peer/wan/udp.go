@@ -1,12 +1,12 @@
 package wan
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
-
-	"golang.org/x/net/ipv4"
 
 	"causal.example/causal/internal/probe"
 )
@@ -22,6 +22,8 @@ const (
 	activityTimeout = time.Second
 	// socketBufferBytes is requested for each UDP socket. The kernel may grant less.
 	socketBufferBytes = 4 << 20
+	// maxCoalescedBytes is the most that the kernel returns in one read.
+	maxCoalescedBytes = 64 << 10
 )
 
 // udpCarrier decides whether a conn sends datagrams. The dialing end finds out with pings, and the accepting end
@@ -101,32 +103,30 @@ func (u *udpCarrier) buildPing(now time.Duration, s *stream, buffer []byte) []by
 func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 	_ = socket.SetReadBuffer(socketBufferBytes) // A smaller buffer only limits the rate.
 	_ = socket.SetWriteBuffer(socketBufferBytes)
-	messages := make([]ipv4.Message, maxBatchDatagramCount)
-	for index := range messages {
-		messages[index].Buffers = [][]byte{make([]byte, maxDatagramBytes)}
+	bufferBytes := maxDatagramBytes
+	if enableCoalescing(socket) {
+		bufferBytes = maxCoalescedBytes
 	}
-	// ReadBatch does not depend on the address family.
-	reader := ipv4.NewPacketConn(socket)
+	buffer, control := make([]byte, bufferBytes), make([]byte, controlBytes)
 	for hasArrivalTimes := false; ; {
 		if probe.IsRecording() && !hasArrivalTimes {
 			requestArrivalTimes(socket)
-			for index := range messages {
-				messages[index].OOB = make([]byte, arrivalControlBytes)
-			}
 			hasArrivalTimes = true
 		}
-		messageCount, err := reader.ReadBatch(messages, 0)
+		byteCount, controlByteCount, _, source, err := socket.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		for _, message := range messages[:max(messageCount, 0)] {
-			datagram := message.Buffers[0][:message.N]
-			source, isUDP := message.Addr.(*net.UDPAddr)
-			if !isUDP || len(datagram) < minDatagramBytes {
+		if err != nil {
+			continue
+		}
+		datagramBytes, arrivedAt := parseControl(control[:controlByteCount])
+		for datagram := range slices.Chunk(buffer[:byteCount], cmp.Or(datagramBytes, bufferBytes)) {
+			if len(datagram) < minDatagramBytes || len(datagram) > maxDatagramBytes {
 				continue
 			}
 			if c := findConn(connectionID(datagram)); c != nil {
-				c.receiveDatagram(datagram, source.AddrPort(), parseArrivalTime(message.OOB[:message.NN]))
+				c.receiveDatagram(datagram, source, arrivedAt)
 			}
 		}
 	}
@@ -148,7 +148,7 @@ func (c *conn) receiveDatagram(datagram []byte, source netip.AddrPort, arrivedAt
 	}
 }
 
-// receivePing processes a ping or an answer, and reuses the memory of data. The caller holds mutex.
+// receivePing processes a ping or an answer. The caller holds mutex.
 func (c *conn) receivePing(data []byte, source netip.AddrPort) {
 	u, now := &c.udp, readClock()
 	received, isValid := parsePing(data)
@@ -168,7 +168,7 @@ func (c *conn) receivePing(data []byte, source netip.AddrPort) {
 	u.lastReceived = received
 	c.scheduleSend(now)
 	if !u.isDialer {
-		answer := c.authenticator.appendTag(ping{number: received.number, address: source}.encode(c.stream.id, data))
+		answer := c.authenticator.appendTag(ping{number: received.number, address: source}.encode(c.stream.id, make([]byte, maxDatagramBytes)))
 		_, _ = u.socket.WriteToUDPAddrPort(answer, source) // A failure is a loss.
 	}
 }
