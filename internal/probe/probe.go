@@ -70,8 +70,8 @@ type Event struct {
 
 const (
 	// maxEventCount covers two minutes of a large studio's peak.
-	maxEventCount    = 3 << 20
-	markPollInterval = 2 * time.Millisecond
+	maxEventCount                       = 3 << 20
+	markPollInterval, markSettlingDelay = 2 * time.Millisecond, 100 * time.Millisecond
 )
 
 // ErrBusy reports a Record during another.
@@ -132,7 +132,8 @@ func Record(ctx context.Context) ([]Event, error) {
 	return slices.Clone(events[:min(eventCount.Load(), maxEventCount)]), nil
 }
 
-// recordMarkPhases polls until ctx ends. A mark phase begins with the first pause after the last completed cycle.
+// recordMarkPhases polls until ctx ends. A mark phase begins with a pause, and the pause that ends it is counted a
+// moment after the completed cycle.
 func recordMarkPhases(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/sched/pauses/total/gc:seconds"}}
 	readCounts := func() (cycleCount, pauseCount uint64) {
@@ -148,7 +149,7 @@ func recordMarkPhases(ctx context.Context) {
 		cycleCount, pauseCount := readCounts()
 		if cycleCount != lastCycleCount {
 			Add(MarkFinished, 0, idleAt)
-			time.Sleep(markPollInterval) // The last pause is counted after the cycle.
+			time.Sleep(markSettlingDelay)
 			lastCycleCount, lastPauseCount = readCounts()
 			pauseCount = lastPauseCount
 		}

@@ -258,6 +258,9 @@ func Summarize(followerName string, grants []Grant, followerEvents, leaderEvents
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.total, right.total) })
 	summary.Bands = []Band{buildBand("p50", samples, 0.45, 0.55), buildBand("p90", samples, 0.88, 0.92), buildBand("p99", samples, 0.985, 0.995)}
 	summary.MarkPercent = buildBand("", samples, 0, 1).MarkPercent
+	if inside := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !s.overlapsMark }); len(inside) > 0 {
+		summary.Bands = append(summary.Bands, buildBand("all inside", inside, 0, 1))
+	}
 	if outside := slices.DeleteFunc(samples, func(s sample) bool { return s.overlapsMark }); len(outside) > 0 {
 		summary.OutsideMarkP99 = toMilliseconds(outside[len(outside)*99/100].total)
 		summary.Bands = append(summary.Bands, buildBand("p99 outside", outside, 0.985, 0.995))
