@@ -7,6 +7,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/hugepages"
 	"causal.example/causal/internal/timing"
@@ -45,9 +46,9 @@ type memoryBudget struct {
 func divideMemory(limit config.ByteSize) memoryBudget {
 	const maxMemTableBytes = 64 << 20
 	total := int64(limit)
-	budget := memoryBudget{stateCache: total / 8, stateMemTable: min(total/56, maxMemTableBytes), gitCache: total / 4}
-	budget.goLimit, budget.requests, budget.feedHistory = total-budget.stateCache, total/2, total/8
-	return budget
+	division := memoryBudget{stateCache: total / 8, stateMemTable: min(total/56, maxMemTableBytes), gitCache: total / 4}
+	division.goLimit, division.requests, division.feedHistory = total-division.stateCache, total/2, total/8
+	return division
 }
 
 // configureHeap applies the budget to the Go runtime until ctx ends. GOMEMLIMIT and GOGC take precedence.
@@ -60,6 +61,7 @@ func (b memoryBudget) configureHeap(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(smallHeapGCPercent)
 		go adjustGCPercent(ctx)
+		go budget.ScheduleCollections(ctx)
 	}
 }
 
