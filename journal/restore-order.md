@@ -34,7 +34,7 @@ A replica that replays a long log would queue the oldest versions first, so it h
 is *restoring*: it proves no majority, so a push confirms it and writes it again, and a learner votes without it. That needs no flag per object.
 
 The backup is never reported as a copy. A search without a result asks the replica to copy the object, and searches again, so a hash is verified before anything is offered.
-An unmounted backup is told from an absent object by `store.json`.
+An absent file is never taken for a loss (`independent-check-of-assets.md`).
 
 The end reuses the preparation of a member's removal, with two differences. Learners count: with two of three voters still learners, the first voter alone would be a majority.
 And a voter that has restarted meanwhile makes it repeat, since it may have rejoined with an empty disk under the relaxed rule.

@@ -21,7 +21,7 @@ func TestKeepalivesStartOnlyAfterTheBodyStopsArriving(t *testing.T) {
 		recorder := httptest.NewRecorder()
 		body, client := io.Pipe()
 		call := newExchange(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body), dialectGit)
-		stop := startKeepalives(call)
+		stop := startKeepalives(call, gitproto.KeepalivePacket)
 		time.AfterFunc(10*keepaliveInterval+time.Second, func() { _, _ = io.WriteString(client, "PACK") })
 		_, err := io.CopyN(io.Discard, call, 4)
 		require.NoError(t, err)

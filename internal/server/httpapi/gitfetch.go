@@ -230,7 +230,7 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, nil, true)); err != nil {
 		return err
 	}
-	stopKeepalives := startKeepalives(call)
+	stopKeepalives := startKeepalives(call, gitproto.KeepalivePacket)
 	err := h.gates.cloneTransfer.run(call.ctx, func() error {
 		var clone *gitstore.FetchPack
 		prepareClone := func() (err error) {

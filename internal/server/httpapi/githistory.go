@@ -30,7 +30,7 @@ func (h *Handler) serveHistory(call *exchange) error {
 		return api.Refusef(api.CodeUnavailable, "This replica has no disk space for a pack of the history.")
 	}
 	call.setContentType("application/x-" + api.HistoryService + "-result")
-	stopKeepalives := startKeepalives(call)
+	stopKeepalives := startKeepalives(call, gitproto.KeepalivePacket)
 	defer stopKeepalives()
 	return h.gates.cloneTransfer.run(call.ctx, func() error {
 		var history gitstore.HistoryPack

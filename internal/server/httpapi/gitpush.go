@@ -70,7 +70,7 @@ func (h *Handler) answerPush(call *exchange, run pushFunc) error {
 
 func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io.Reader) ([]string, error) {
 	if request.HasSideband {
-		defer startKeepalives(call)()
+		defer startKeepalives(call, gitproto.KeepalivePacket)()
 	}
 	input := push.Input{Commands: request.Commands, Options: request.Options}
 	if request.HasPack() {
@@ -83,10 +83,10 @@ func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io
 	return messages, err
 }
 
-// startKeepalives writes a keepalive packet after each keepaliveInterval in which the
+// startKeepalives writes keepalive after each keepaliveInterval in which the
 // server neither read nor awaited request bytes, until stop is called. A proxy
 // may stop forwarding the request once the reply has begun.
-func startKeepalives(call *exchange) (stop func()) {
+func startKeepalives(call *exchange, keepalive string) (stop func()) {
 	// HTTP/2 is always full duplex, and reports that it cannot be enabled.
 	_ = call.controller.EnableFullDuplex()
 	var mutex sync.Mutex
@@ -103,7 +103,7 @@ func startKeepalives(call *exchange) (stop func()) {
 		}
 		if byteCount := call.readByteCount.Load(); byteCount != lastByteCount || call.isReading.Load() {
 			lastByteCount = byteCount
-		} else if _, err := (flushingWriter{call}).Write([]byte(gitproto.KeepalivePacket)); err != nil {
+		} else if _, err := (flushingWriter{call}).Write([]byte(keepalive)); err != nil {
 			return
 		}
 		timer.Reset(keepaliveInterval)

@@ -182,6 +182,10 @@ func (e *exchange) writeJSON(status int, reply any) error {
 	if e.hasAccount {
 		budget.ReleaseMemory(e.ctx)
 	}
+	if e.status != 0 {
+		_, err = e.Write(text) // Keepalives have sent the headers.
+		return err
+	}
 	e.setJSONContentType()
 	if len(text) >= minCompressedSize && e.negotiateGzip() {
 		e.WriteHeader(status)

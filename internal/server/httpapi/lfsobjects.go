@@ -128,11 +128,23 @@ func (h *Handler) planTransfers(call *exchange, request batchRequest) (batchRepl
 	return reply, h.planDownloads(call, objects, results)
 }
 
+// startBatchKeepalives sends white space before the JSON of a batch reply during a pending restore. Such a reply waits
+// until its objects are copied from the backup, and git-lfs gives up after 30 s of silence.
+func (h *Handler) startBatchKeepalives(call *exchange) (stop func()) {
+	if pending, _ := h.config.Objects.LFS.ReadPendingRestore(); pending.Replica == "" {
+		return func() {} // The search reports a state that fails.
+	}
+	call.setJSONContentType()
+	return startKeepalives(call, " ")
+}
+
 func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, results []*batchResult) error {
 	hasQuota, err := h.authorizeUpload(call)
 	if err != nil {
 		return err
 	}
+	stopKeepalives := h.startBatchKeepalives(call)
+	defer stopKeepalives()
 	needsUpload, err := h.config.Objects.LFS.ListNeededUploads(call.ctx, call.repository, objects)
 	if err != nil {
 		return err
@@ -170,7 +182,10 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	for index, object := range objects {
 		ids[index] = object.ID
 	}
+	stopKeepalives := h.startBatchKeepalives(call)
+	defer stopKeepalives()
 	sizes, err := h.config.Objects.LFS.StatLFS(call.ctx, call.repository, ids)
+	stopKeepalives()
 	for index, size := range sizes {
 		if size == lfssync.LostSize {
 			// Git LFS appends text to the message.

@@ -116,6 +116,15 @@ func (s *Store) StatForCheckout(ctx context.Context, repository string, objects 
 	return sizes, err
 }
 
+// OpenUntilPurged opens the local copy with StopAtPurge, so that no running delta copies a purged base into another object.
+func (s *Store) OpenUntilPurged(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	content, size, err := s.blobs.Open(ctx, repository, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	return s.StopAtPurge(repository, id, content), size, nil
+}
+
 // DeleteCopies deletes a purged object from the store, its trash, its corrupt copies and the store that it has replaced.
 func (s *Store) DeleteCopies(ctx context.Context, repository string, id blobstore.ID) error {
 	namespaces := []string{repository, formatCorruptNamespace(repository)}

@@ -107,15 +107,17 @@ func (q *Quota) ChargeUpload(repository, user string, object blobstore.Object, u
 		return err
 	}
 	quota, key := q.quota, lfsrecord.Key{Repository: repository, ID: object.ID}
-	uploadInFreeQuota := func() error {
+	limitPartials := func(kept blobstore.Object) {
 		quota.mutex.Lock()
 		freeSize := quota.maxBytes - quota.usage[user].byteCount
 		quota.mutex.Unlock()
-		q.partials.LimitSize(blobstore.PartialKey{Namespace: repository, Owner: user, Object: object}, freeSize)
-		return upload()
+		q.partials.LimitSize(blobstore.PartialKey{Namespace: repository, Owner: user, Object: kept}, freeSize)
 	}
 	if isReferenced {
-		return uploadInFreeQuota()
+		limitPartials(object)
+		// No charge has reserved room for this upload, so its own prefix must fit too.
+		defer limitPartials(blobstore.Object{})
+		return upload()
 	}
 	pending := uploadCharge{user: user, size: object.Size}
 	quota.mutex.Lock()
@@ -128,7 +130,8 @@ func (q *Quota) ChargeUpload(repository, user string, object blobstore.Object, u
 		return err
 	}
 
-	uploadErr := uploadInFreeQuota()
+	limitPartials(object)
+	uploadErr := upload()
 	quota.mutex.Lock()
 	if uploadErr == nil {
 		quota.setCharge(key, uploadCharge{user: user, size: object.Size, isStored: true})

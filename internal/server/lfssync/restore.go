@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/peer"
@@ -44,10 +45,16 @@ func (l *Locator) locateOrRestore(ctx context.Context, request FindLFSRequest, i
 	default:
 		err = errors.New("the replica is unreachable")
 	}
-	if err != nil {
-		return search, l.peers.NewUnavailableError(ctx, err, "replica %s has not copied LFS object %s from the backup yet", source.Name, uncopied.Objects[0].ID)
+	// One file that cannot be copied must not hide the others.
+	if search, searchErr = l.LocateLFS(ctx, request, isEnough); err == nil {
+		return search, searchErr
 	}
-	return l.LocateLFS(ctx, request, isEnough)
+	for index, object := range request.Objects {
+		if !hasAnyCopy(search.Copies[index]) && slices.Contains(uncopied.Objects, object) {
+			return search, l.peers.NewUnavailableError(ctx, err, "replica %s has not copied LFS object %s from the backup yet", source.Name, object.ID)
+		}
+	}
+	return search, searchErr
 }
 
 func (l *Locator) requestRestore(ctx context.Context, source peer.Address, request FindLFSRequest) error {
@@ -58,7 +65,7 @@ func (l *Locator) requestRestore(ctx context.Context, source peer.Address, reque
 	return err
 }
 
-// handleRestoreLFS succeeds once each of the objects is in the local store, or is absent or corrupt in the backup.
+// handleRestoreLFS succeeds once each of the objects is in the local store, or is corrupt in the backup.
 func (l *Locator) handleRestoreLFS(ctx context.Context, _ string, request FindLFSRequest) (struct{}, error) {
 	// A replica that has lost its state must first learn that it has the backup.
 	if !l.peers.GetStatus().IsCaughtUp {

@@ -11,6 +11,8 @@ import (
 
 	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/blobstore/blobcodec"
+	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/testing/objecttest"
 )
 
@@ -69,6 +71,34 @@ func TestCutUploadCountsTowardTheQuotaUntilAnotherNeedsItsRoom(t *testing.T) {
 		require.NoError(t, replica.uploadFrom(object, 0, bytes.NewReader(object.Content)))
 		require.EqualValues(t, step.expectedOffset, replica.Codec.Partials.GetOffset(key))
 	}
+}
+
+func TestCutUploadOfAReferencedObjectIsKeptOnlyWithinTheQuota(t *testing.T) {
+	replica := startTestCluster(t, "xyz").A
+	for maxBytes, expectedOffset := range map[int64]int64{cutOffset: cutOffset, cutOffset - 1: 0} {
+		replica.quota.maxBytes = maxBytes
+		cut := objecttest.GenerateObject(resumedObjectSize)
+		replica.RecordObjects(cut)
+		require.Error(t, replica.uploadFrom(cut, 0, objecttest.CutReader(bytes.NewReader(cut.Content), cutOffset)))
+		require.Equal(t, expectedOffset, replica.Codec.Partials.GetOffset(blobstore.PartialKey{Namespace: objecttest.Repository, Owner: "alice", Object: cut.Object}))
+	}
+}
+
+func TestRunningDeltaCannotCopyABaseAfterItsPurge(t *testing.T) {
+	replica, base := startTestCluster(t, "xyz").A, objecttest.GenerateObject(resumedObjectSize)
+	require.NoError(t, blobstore.PutObject(t.Context(), replica.Store, objecttest.Repository, base.Object, bytes.NewReader(base.Content)))
+	var delta bytes.Buffer
+	require.NoError(t, blobcodec.Encode(&delta, bytes.NewReader(base.Content), blobcodec.Base{Content: bytes.NewReader(base.Content), Size: base.Size}, 0, base.Size))
+	content, release, err := replica.Codec.Decode(t.Context(), objecttest.Repository, base.Object, lfswire.Format{IsEncoded: true, Base: base.ID}, &delta)
+	require.NoError(t, err)
+	defer release()
+	_, err = io.CopyN(io.Discard, content, cutOffset)
+	require.NoError(t, err)
+	replica.Update(func(txn *state.Txn) {
+		objecttest.Keys.WriteTombstone(txn, state.Tombstone{OID: base.ID, Size: base.Size})
+	})
+	_, err = io.Copy(io.Discard, content)
+	require.ErrorIs(t, err, blobcodec.ErrMalformed)
 }
 
 func TestPullResumesAndReplacesAWrongPrefix(t *testing.T) {

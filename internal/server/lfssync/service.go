@@ -84,7 +84,7 @@ func New(config Config) *Service {
 		Notes: config.Notes, Peers: peers, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
 	})
 	blobs := local.GetBlobs()
-	codec := lfswire.NewCodec(blobs)
+	codec := lfswire.NewCodec(local.OpenUntilPurged)
 	endpoint := lfspeer.NewEndpoint(lfspeer.Config{
 		State: config.State, Git: config.Git, Local: local, Stores: stores, Peers: peers, Network: config.Network, Logger: logger,
 		Codec: codec, MaxPartialSize: config.UploadQuota,

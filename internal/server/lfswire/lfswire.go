@@ -90,14 +90,17 @@ type Codec struct {
 	// Arrivals has the format in which each recent object came, if that had a base or an offset. It suggests how to pass the object on.
 	Arrivals memcache.Cache[lfsrecord.Key, Format]
 
-	blobs  blobstore.Store
-	memory *semaphore.Weighted
+	openBase OpenFunc
+	memory   *semaphore.Weighted
 }
 
-// NewCodec returns a codec whose bases are in blobs.
-func NewCodec(blobs blobstore.Store) *Codec {
+// OpenFunc is blobstore.Store.Open.
+type OpenFunc = func(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error)
+
+// NewCodec returns a codec that reads its bases through openBase.
+func NewCodec(openBase OpenFunc) *Codec {
 	return &Codec{
-		Partials: blobstore.NewPartials(partialLifetime), blobs: blobs, memory: semaphore.NewWeighted(maxCodecMemory),
+		Partials: blobstore.NewPartials(partialLifetime), openBase: openBase, memory: semaphore.NewWeighted(maxCodecMemory),
 		Arrivals: otter.Must(&otter.Options[lfsrecord.Key, Format]{MaximumSize: maxHintCount}),
 	}
 }
@@ -141,7 +144,7 @@ func (c *Codec) Decode(
 func (c *Codec) acquireBase(ctx context.Context, repository string, size int64, format Format) (base blobcodec.Base, release func(), err error) {
 	closeBase := func() error { return nil }
 	if format.HasBase() {
-		content, baseSize, err := c.blobs.Open(ctx, repository, format.Base)
+		content, baseSize, err := c.openBase(ctx, repository, format.Base)
 		if err != nil {
 			return base, nil, fmt.Errorf("open the base of a delta: %w", err)
 		}

@@ -126,6 +126,9 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 	if err := checkLostVoters(previous, j.report, j.LostNames); err != nil {
 		return err
 	}
+	if err := j.checkPendingRestore(previous); err != nil {
+		return err
+	}
 	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
 		j.endedEpoch = j.store.GetEpoch()
 		if err := j.store.RaiseEpoch(uint64(time.Now().Unix())); err != nil {
@@ -135,6 +138,20 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 			return err
 		}
 		return accounts.SuspendTokens(j.store)
+	})
+}
+
+// checkPendingRestore refuses to drop the replica that reads a backup from previous. The new cluster would end the
+// restore, and give up every LFS object that is not copied yet.
+func (j *job) checkPendingRestore(previous []consensus.Member) error {
+	return j.store.Read(func(view *state.View) error {
+		pending, _ := state.PendingRestoreKey.Get(view)
+		isSource := func(member consensus.Member) bool { return member.Name == pending.Replica }
+		if !slices.ContainsFunc(previous, isSource) || slices.ContainsFunc(j.report.Members, isSource) {
+			return nil
+		}
+		return fmt.Errorf("replica %[1]s is still copying LFS objects from the backup in %[2]s: list %[1]s=HOST:PORT among the voters, "+
+			"and start it with an empty data directory and the backup at that path", pending.Replica, pending.Directory)
 	})
 }
 

@@ -31,8 +31,14 @@ func (r *DirectoryReader) Open(ctx context.Context, namespace string, id ID) (io
 	return r.directory.Open(ctx, namespace, id)
 }
 
-// CheckMounted returns an error unless the store's manifest exists. Without it, ErrNotFound says nothing about an object.
-func (r *DirectoryReader) CheckMounted() error {
-	_, err := os.Stat(filepath.Join(r.directory.root, manifestName))
-	return err
+// CheckSize returns ErrNotFound or ErrInvalidContent unless the store has a file with object's size.
+func (r *DirectoryReader) CheckSize(ctx context.Context, namespace string, object Object) error {
+	content, size, err := r.Open(ctx, namespace, object.ID)
+	if err != nil {
+		return err
+	}
+	if size != object.Size {
+		err = fmt.Errorf("%w: object %s has %d bytes, expected %d", ErrInvalidContent, object.ID, size, object.Size)
+	}
+	return errors.Join(err, content.Close())
 }

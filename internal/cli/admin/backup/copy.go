@@ -141,7 +141,7 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 		object := blobstore.Object{ID: record.OID, Size: record.Size}
 		copies.Go(func() error {
 			if j.destination.deferredLFS != nil {
-				err := checkBackupSize(copyCtx, j.destination.deferredLFS, j.repository, object)
+				err := j.destination.deferredLFS.CheckSize(copyCtx, j.repository, object)
 				if !errors.Is(err, blobstore.ErrNotFound) && !isCorruption(err) {
 					return err
 				}

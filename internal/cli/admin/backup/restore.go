@@ -193,16 +193,16 @@ func (j restoreJob) copySnapshot(ctx context.Context, stateDirectory, gitDirecto
 	if j.summary.HasLosses() && !j.options.SkipsLost {
 		return ErrLostObjects
 	}
-	if err := markCorruptObjects(store, j.summary.LostLFSObjects); err != nil {
+	if err := j.recordPendingRestore(store); err != nil {
 		return err
 	}
-	if err := j.recordPendingRestore(store); err != nil || j.options.KeepsTokens {
+	if err := markLostObjects(store, j.summary.LostLFSObjects); err != nil || j.options.KeepsTokens {
 		return err
 	}
 	return accounts.SuspendTokens(store)
 }
 
-// recordPendingRestore follows every write of an LFS record, since it covers only older ones. A snapshot that was taken
+// recordPendingRestore makes every LFS record restoring until it is written again. A snapshot that was taken
 // during another restore has that one's record.
 func (j restoreJob) recordPendingRestore(store *state.Store) error {
 	directory, err := filepath.Abs(filepath.Join(j.root, lfsName))
@@ -216,18 +216,6 @@ func (j restoreJob) recordPendingRestore(store *state.Store) error {
 			state.PendingRestoreKey.Delete(txn)
 		}
 	})
-}
-
-// checkBackupSize returns blobstore.ErrNotFound or blobstore.ErrInvalidContent unless backup has a file with object's size.
-func checkBackupSize(ctx context.Context, backup *blobstore.DirectoryReader, repository string, object blobstore.Object) error {
-	content, size, err := backup.Open(ctx, repository, object.ID)
-	if err != nil {
-		return err
-	}
-	if size != object.Size {
-		err = fmt.Errorf("%w: object %s has %d bytes, expected %d", blobstore.ErrInvalidContent, object.ID, size, object.Size)
-	}
-	return errors.Join(err, content.Close())
 }
 
 func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitDirectory string, lfs blobstore.Store) (err error) {
@@ -278,16 +266,15 @@ func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitD
 	return nil
 }
 
-// markCorruptObjects sets state.LFSObject.WasCorruptInBackup for those of lost whose file exists.
-func markCorruptObjects(store *state.Store, lost []LostObject) error {
+// markLostObjects writes the records of lost again, so that a pending restore does not wait for their files. It sets
+// state.LFSObject.WasCorruptInBackup for those whose file exists.
+func markLostObjects(store *state.Store, lost []LostObject) error {
 	const batchSize = 10_000
 	for batch := range slices.Chunk(lost, batchSize) {
 		err := store.EditInitialState(func(txn *state.Txn) {
 			for _, object := range batch {
-				if isCorruption(object.Cause) {
-					record := state.LFSObject{OID: object.ID, Size: object.Size, WasCorruptInBackup: true}
-					state.RepositoryKeys(object.Repository).LFSObject(object.ID).Put(txn, record)
-				}
+				record := state.LFSObject{OID: object.ID, Size: object.Size, WasCorruptInBackup: isCorruption(object.Cause)}
+				state.RepositoryKeys(object.Repository).LFSObject(object.ID).Put(txn, record)
 			}
 		})
 		if err != nil {

@@ -2,17 +2,19 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing/iotest"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/lfspointer"
 )
@@ -62,13 +64,14 @@ func (a asset) generateContent() []byte {
 	return content
 }
 
-// newCutTransfer returns the transfer of a large asset, and the context that cuts it once.
-func (a asset) newCutTransfer(ctx context.Context) (context.Context, client.Transfer) {
+// newCutTransfer returns the transfer of a large asset, the context that cuts it once, and its observer.
+func (a asset) newCutTransfer(ctx context.Context) (context.Context, client.Transfer, *cutTransfer) {
 	transfer := client.Transfer{Object: a.object}
 	if a.base != nil {
 		transfer.Base, transfer.BaseContent = a.base.object, bytes.NewReader(a.base.generateContent())
 	}
-	return context.WithValue(ctx, cutKey{}, new(atomic.Bool)), transfer
+	observer := &cutTransfer{}
+	return context.WithValue(ctx, cutKey{}, observer), transfer, observer
 }
 
 func (a asset) upload(ctx context.Context, replicaClient *client.Client) error {
@@ -76,13 +79,12 @@ func (a asset) upload(ctx context.Context, replicaClient *client.Client) error {
 	if !a.isLarge {
 		return replicaClient.UploadObject(ctx, a.object, content)
 	}
-	ctx, transfer := a.newCutTransfer(ctx)
-	return replicaClient.Upload(ctx, transfer, content)
+	ctx, transfer, observer := a.newCutTransfer(ctx)
+	return observer.checkResult(replicaClient.Upload(ctx, transfer, content))
 }
 
 // download verifies the replica's copy of the asset.
 func (a asset) download(ctx context.Context, replicaClient *client.Client, scratchDirectory string) error {
-	// Client.Download would repeat a download that gives wrong bytes, which must count as a failure.
 	if err := replicaClient.DownloadObject(ctx, a.object, io.Discard); err != nil || !a.isLarge {
 		return err
 	}
@@ -92,8 +94,8 @@ func (a asset) download(ctx context.Context, replicaClient *client.Client, scrat
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	ctx, transfer := a.newCutTransfer(ctx)
-	if err := replicaClient.Download(ctx, transfer, file); err != nil {
+	ctx, transfer, observer := a.newCutTransfer(ctx)
+	if err := observer.checkResult(replicaClient.Download(ctx, transfer, file)); err != nil {
 		return err
 	}
 	content, err := os.ReadFile(file.Name())
@@ -103,27 +105,58 @@ func (a asset) download(ctx context.Context, replicaClient *client.Client, scrat
 	return err
 }
 
-// cutKey is the context key of an *atomic.Bool that is set once a transfer has been cut.
+// cutKey is the context key of a *cutTransfer.
 type cutKey struct{}
 
-// cuttingTransport breaks the first transfer of an LFS object under a context with cutKey.
-type cuttingTransport struct{ *http.Transport }
+// cutTransfer observes the attempts of one transfer. The client hides a replica's wrong answer by repeating the
+// transfer in a simpler format, and the history must have it.
+type cutTransfer struct {
+	attemptCount int
+	// format has the encoding and the base of the last attempt, and status its response's status, or 0.
+	format string
+	status int
+	// violation is the first wrong answer.
+	violation error
+}
+
+// checkResult returns the transfer's violation, or else err, its result.
+func (c *cutTransfer) checkResult(err error) error { return cmp.Or(c.violation, err) }
+
+// cuttingTransport breaks the first attempt of a transfer under a context with cutKey.
+type cuttingTransport struct{ http.RoundTripper }
+
+// CloseIdleConnections is called by the method of http.Client with that name.
+func (t cuttingTransport) CloseIdleConnections() {
+	(&http.Client{Transport: t.RoundTripper}).CloseIdleConnections()
+}
 
 func (t cuttingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	isCut, isSelected := request.Context().Value(cutKey{}).(*atomic.Bool)
-	if !isSelected || strings.HasSuffix(request.URL.Path, "/batch") || isCut.Swap(true) {
-		return t.Transport.RoundTrip(request)
+	transfer, isSelected := request.Context().Value(cutKey{}).(*cutTransfer)
+	if !isSelected || strings.HasSuffix(request.URL.Path, "/batch") {
+		return t.RoundTripper.RoundTrip(request)
 	}
-	if request.Method == http.MethodPut {
+	query := request.URL.Query()
+	format, isCut := query.Get(api.TransferEncodingParameter)+" "+query.Get(api.TransferBaseParameter), transfer.attemptCount == 0
+	if transfer.status == http.StatusOK && format != transfer.format {
+		transfer.violation = cmp.Or(transfer.violation, fmt.Errorf("GET %s in format %q gave wrong bytes", request.URL.Path, transfer.format))
+	}
+	transfer.attemptCount, transfer.format, transfer.status = transfer.attemptCount+1, format, 0
+	if isCut && request.Method == http.MethodPut {
 		request = request.Clone(request.Context())
 		request.Body = cutBody(request.Body)
-		return t.Transport.RoundTrip(request)
+		return t.RoundTripper.RoundTrip(request)
 	}
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil && response.StatusCode == http.StatusOK {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	switch transfer.status = response.StatusCode; {
+	case transfer.status == http.StatusBadRequest || transfer.status == http.StatusInternalServerError:
+		transfer.violation = cmp.Or(transfer.violation, fmt.Errorf("%s %s has status %d", request.Method, request.URL.RequestURI(), transfer.status))
+	case transfer.status == http.StatusOK && isCut:
 		response.Body = cutBody(response.Body)
 	}
-	return response, err
+	return response, nil
 }
 
 // cutBody consumes body, and returns one that fails cutDistance bytes before its end.
