@@ -33,7 +33,7 @@ apply_mutant() {
       r.store.getOpenOverlay().addWrite(added)'
     ;;
   skipped_head_check) # The holder may push an edit that does not start from the head.
-    replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && chain.holder != pusher:'
+    replace_text internal/chain/pushcheck/edit.go 'case !isOnHead:' 'case !isOnHead && fileChain.Holder != pusher:'
     ;;
   reversed_queue) # The last waiter gets a free file.
     replace_text internal/server/locks/queuecycle.go 'waiters = waiters[:index]' 'waiters = waiters[index+1:]'

@@ -11,10 +11,6 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// maxReportedMergeableFiles bounds the violations that one change of attributes
-// produces, since one line can affect every file of the repository.
-const maxReportedMergeableFiles = 100
-
 // Attributes caches the attribute rules of one commit. It is safe for
 // concurrent use.
 type Attributes struct {
@@ -35,13 +31,13 @@ func (a *Attributes) loadMatcher(history History) (matcher *gitattr.Matcher, err
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.matcher == nil {
-		a.matcher, err = readMatcher(history, a.commit, a.files)
+		a.matcher, err = ReadMatcher(history, a.commit, a.files)
 	}
 	return a.matcher, err
 }
 
-// readMatcher lists the attributes files of commit if entries is nil.
-func readMatcher(history History, commit oid.ID, entries []Entry) (_ *gitattr.Matcher, err error) {
+// ReadMatcher lists the attributes files of commit if entries is nil.
+func ReadMatcher(history History, commit oid.ID, entries []Entry) (_ *gitattr.Matcher, err error) {
 	if entries == nil && !commit.IsZero() {
 		if entries, err = history.ListAttributeFiles(commit); err != nil {
 			return nil, err
@@ -61,7 +57,7 @@ func readMatcher(history History, commit oid.ID, entries []Entry) (_ *gitattr.Ma
 	}
 	matcher, err := gitattr.NewMatcher(files)
 	if fileError, isInvalid := errors.AsType[*gitattr.FileError](err); isInvalid {
-		return nil, newRefusal(Violation{
+		return nil, NewRefusal(Violation{
 			Cause: CauseInvalidAttributes, Branch: DefaultBranch, Scope: DefaultScope,
 			Commit: commit, Path: fileError.Path, Detail: fileError.Reason,
 		})
@@ -69,8 +65,8 @@ func readMatcher(history History, commit oid.ID, entries []Entry) (_ *gitattr.Ma
 	return matcher, err
 }
 
-// loadAttributes returns the attribute rules of the default branch.
-func (r *Rules) loadAttributes() (*gitattr.Matcher, error) {
+// LoadAttributes returns the attribute rules of the default branch.
+func (r *Rules) LoadAttributes() (*gitattr.Matcher, error) {
 	if r.Attributes == nil {
 		scope, _, err := r.Ledger.GetScope(DefaultScope)
 		if err != nil {
@@ -81,11 +77,12 @@ func (r *Rules) loadAttributes() (*gitattr.Matcher, error) {
 	return r.Attributes.loadMatcher(r.History)
 }
 
-func isAttributesFile(key filekey.Key) bool { return path.Base(string(key)) == gitattr.FileName }
+// IsAttributesFile reports whether key names a .gitattributes file.
+func IsAttributesFile(key filekey.Key) bool { return path.Base(string(key)) == gitattr.FileName }
 
-// isUnmergeable classifies a file without a record by its attributes and, if
+// IsUnmergeable classifies a file without a record by its attributes and, if
 // they do not decide, by whether any of contents is opaque.
-func (r *Rules) isUnmergeable(attributes gitattr.Attributes, contents ...oid.ID) (bool, error) {
+func (r *Rules) IsUnmergeable(attributes gitattr.Attributes, contents ...oid.ID) (bool, error) {
 	if attributes.IsExempt() {
 		return false, nil
 	}
@@ -103,99 +100,34 @@ func (r *Rules) isUnmergeable(attributes gitattr.Attributes, contents ...oid.ID)
 	return false, nil
 }
 
-// isUnmergeable classifies the file by its content in snapshots and on the
+// IsUnmergeable classifies the file by its content in snapshots and on the
 // trunk, so that replacing binary content with text is still an edit.
-func (c *fileChain) isUnmergeable(snapshots ...snapshot) (bool, error) {
-	if !c.isDormant {
+func (c *FileChain) IsUnmergeable(snapshots ...Snapshot) (bool, error) {
+	if !c.IsDormant {
 		return true, nil
 	}
-	if hasOwner, err := c.hasUnmergeableOwner(snapshots...); err != nil || hasOwner {
+	if hasOwner, err := c.HasUnmergeableOwner(snapshots...); err != nil || hasOwner {
 		return hasOwner, err
 	}
-	return c.isUnmergeableByItself(snapshots...)
+	return c.IsUnmergeableByItself(snapshots...)
 }
 
-// isUnmergeableByItself is isUnmergeable without the file's record and its owner.
-func (c *fileChain) isUnmergeableByItself(snapshots ...snapshot) (bool, error) {
-	matcher, err := c.rules.loadAttributes()
+// IsUnmergeableByItself is IsUnmergeable without the file's record and its owner.
+func (c *FileChain) IsUnmergeableByItself(snapshots ...Snapshot) (bool, error) {
+	matcher, err := c.Rules.LoadAttributes()
 	if err != nil {
 		return false, err
 	}
-	contents := appendContents([]oid.ID{c.record.Head.Content}, snapshots...)
-	return c.rules.isUnmergeable(matcher.Lookup(c.file.Key), contents...)
+	contents := AppendContents([]oid.ID{c.Record.Head.Content}, snapshots...)
+	return c.Rules.IsUnmergeable(matcher.Lookup(c.File.Key), contents...)
 }
 
-func appendContents(contents []oid.ID, snapshots ...snapshot) []oid.ID {
+// AppendContents appends the blob of each entry of snapshots to contents.
+func AppendContents(contents []oid.ID, snapshots ...Snapshot) []oid.ID {
 	for _, at := range snapshots {
-		for _, entry := range at.entries {
+		for _, entry := range at.Entries {
 			contents = append(contents, entry.Blob)
 		}
 	}
 	return contents
-}
-
-// checkAttributeChange checks an update of the default branch that changes an
-// attributes file. It reads the whole tree only if a rule that classifies files
-// has changed.
-func (e *evaluation) checkAttributeChange(branch *BranchPlan) error {
-	oldMatcher, err := e.loadAttributes()
-	if err != nil {
-		return err
-	}
-	newMatcher, err := readMatcher(e.History, branch.NewTip, nil)
-	if err != nil || newMatcher.Equal(oldMatcher) {
-		return err
-	}
-	if err := e.checkTreeClashes(branch, newMatcher, oldMatcher); err != nil || e.push.IsAdmin {
-		return err
-	}
-	paths, err := e.listNewlyMergeable(branch.NewTip, oldMatcher, newMatcher)
-	for _, filePath := range paths {
-		e.addViolation(branch, filekey.FromPath(filePath), Violation{Cause: CauseMakesMergeable, Commit: branch.NewTip, Path: filePath})
-	}
-	return err
-}
-
-// listNewlyMergeable returns the files on any trunk that newMatcher makes
-// mergeable. If there are none, it returns the new "-lockable" patterns, which
-// would exempt files that are pushed later.
-func (e *evaluation) listNewlyMergeable(defaultTip oid.ID, oldMatcher, newMatcher *gitattr.Matcher) ([]string, error) {
-	var paths []string
-	visit := func(change Change) error {
-		key := filekey.FromPath(change.Path)
-		oldAttributes, newAttributes := oldMatcher.Lookup(key), newMatcher.Lookup(key)
-		if change.NewBlob.IsZero() || oldAttributes == newAttributes || len(paths) == maxReportedMergeableFiles {
-			return nil
-		}
-		if isUnmergeable, err := e.isUnmergeable(newAttributes, change.NewBlob); err != nil || isUnmergeable {
-			return err
-		}
-		wasUnmergeable, err := e.isUnmergeable(oldAttributes, change.NewBlob)
-		if wasUnmergeable {
-			paths = append(paths, change.Path)
-		}
-		return err
-	}
-	if err := e.History.Diff(oid.Zero, defaultTip, visit); err != nil {
-		return nil, err
-	}
-	scopes, err := e.listScopes()
-	if err != nil {
-		return nil, err
-	}
-	for _, scope := range scopes {
-		if scope.Name != DefaultScope && !scope.IsArchived {
-			if err := e.History.Diff(defaultTip, scope.TrunkTip, visit); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if len(paths) > 0 {
-		return paths, nil
-	}
-	oldPatterns := oldMatcher.ListExemptPatterns()
-	return slices.DeleteFunc(newMatcher.ListExemptPatterns(), func(pattern string) bool {
-		_, isOld := slices.BinarySearch(oldPatterns, pattern)
-		return isOld
-	}), nil
 }

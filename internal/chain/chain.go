@@ -1,8 +1,10 @@
-// Package chain decides lock requests, pushes, retracts and imports.
+// Package chain has the types of the chain rule, the classification of files, and
+// the position of a commit in a FileChain. Its subpackages decide the requests:
+// lockcheck, pushcheck, plans and retraction. The tests here cover all of them.
 //
-// Each unmergeable file has one chain of edits per scope. The package reads Git
-// objects through History and replicated state through Ledger, and returns the
-// writes that the caller commits. It has no I/O and no clock, and equal inputs
+// Each unmergeable file has one chain of edits per scope. The packages read Git
+// objects through History and replicated state through Ledger, and return the
+// writes that the caller commits. They have no I/O and no clock, and equal inputs
 // give equal outputs.
 //
 // Invariants:
@@ -21,6 +23,7 @@
 package chain
 
 import (
+	"errors"
 	"time"
 
 	"causal.example/causal/internal/git/filekey"
@@ -36,7 +39,7 @@ const (
 	OffChain = -1
 )
 
-// Rules evaluates requests against one consistent view of one repository.
+// Rules is the input of each decision: one consistent view of one repository.
 // Branch names have no "refs/heads/" prefix anywhere in this package.
 type Rules struct {
 	History History
@@ -110,7 +113,8 @@ type Change struct {
 	WasSymlink bool
 }
 
-func (c Change) isDeleteOrCreate() bool { return c.OldBlob.IsZero() || c.NewBlob.IsZero() }
+// IsDeleteOrCreate reports whether the file is absent on one side of c.
+func (c Change) IsDeleteOrCreate() bool { return c.OldBlob.IsZero() || c.NewBlob.IsZero() }
 
 // Ledger reads the replicated state of one repository. The rules report the
 // files that a push depends on in Plan.ReadSet, so GetRecord must not add a
@@ -280,3 +284,28 @@ type FileUpdate struct {
 	// no record.
 	Links []Link
 }
+
+// MaxSidecarSize is the size in bytes of the largest sidecar whose GUID is evidence.
+const MaxSidecarSize = 16 << 20
+
+// Evidence parses the content of a blob, or of the LFS object that it points to. Content that exists but cannot be
+// read now must be an error, because the result is stored.
+type Evidence interface {
+	// ReadRedirectorTarget returns the result of evidence.ParseRedirector, or "".
+	ReadRedirectorTarget(blob oid.ID) (string, error)
+	// ReadGUID returns the result of evidence.ParseGUID, or "".
+	ReadGUID(blob oid.ID) (string, error)
+	// IsNew reports whether only the push under evaluation has this commit or
+	// blob. It must be false for an accepted commit and for a blob in the history
+	// of a trunk. It is an optimization: false is always a correct answer.
+	IsNew(object oid.ID) (bool, error)
+}
+
+// ScopedCommit names a commit as a member of one scope.
+type ScopedCommit struct {
+	Commit oid.ID
+	Scope  string
+}
+
+// ErrStopDiff ends a Diff early.
+var ErrStopDiff = errors.New("diff stopped by its visitor")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -61,10 +62,10 @@ func (e *textEvidence) parseChanges(text string) (changes []chain.Change) {
 }
 
 // detectMoves formats each member of a move as PATH:OLDASSET:NEWASSET.
-func detectMoves(changeText, sidecarText string) (moves string, readCount int, err error) {
+func detectMoves(changeText, sidecarText string) (detectedMoves string, readCount int, err error) {
 	reader := &textEvidence{contents: map[oid.ID]string{}}
 	changes := reader.parseChanges(changeText)
-	detected, err := chain.DetectMoves(changes, reader.parseChanges(sidecarText), reader)
+	detected, err := moves.DetectMoves(changes, reader.parseChanges(sidecarText), reader)
 	var texts []string
 	for _, move := range detected {
 		var members []string

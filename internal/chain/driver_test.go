@@ -11,6 +11,10 @@ import (
 	"testing"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/lockcheck"
+	"causal.example/causal/internal/chain/moves"
+	"causal.example/causal/internal/chain/pushcheck"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -159,7 +163,7 @@ func (d *memoryDriver) describeRefusal(err error) scenario.Outcome {
 }
 
 func (d *memoryDriver) describeMove(file chain.FileID, link chain.Link) string {
-	move, err := d.rules.NewMoveFinder().FindMove(file, link)
+	move, err := moves.NewMoveFinder(d.rules).FindMove(file, link)
 	if err != nil {
 		d.t.Fatal(err)
 	}
@@ -235,7 +239,7 @@ func (d *memoryDriver) Push(user string, refs, options []string) scenario.Outcom
 }
 
 func (d *memoryDriver) Import() scenario.Outcome {
-	plan, err := d.rules.PlanImport(d.buildPush("admin", slices.Collect(maps.Keys(d.localTips)), nil))
+	plan, err := pushcheck.PlanImport(d.rules, d.buildPush("admin", slices.Collect(maps.Keys(d.localTips)), nil))
 	if err != nil {
 		return d.describeRefusal(err)
 	}
@@ -251,7 +255,7 @@ func (d *memoryDriver) getFileID(branch, path string) chain.FileID {
 }
 
 func (d *memoryDriver) checkLock(branch, path, baseID string) chain.LockCheck {
-	check, err := d.rules.CheckLock(chain.LockQuery{
+	check, err := lockcheck.CheckLock(d.rules, chain.LockQuery{
 		Scope: d.GetScope(branch), Path: path, Tip: d.ledger.branches[branch].Tip, Base: d.resolve(baseID),
 	})
 	if err != nil {
@@ -297,7 +301,7 @@ func (d *memoryDriver) Unlock(user, branch, path string) {
 }
 
 func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.Outcome {
-	updates, err := d.rules.EvaluateRetract(chain.Retract{
+	updates, err := retraction.EvaluateRetract(d.rules, chain.Retract{
 		Scope: d.GetScope(branch), User: user, IsAdmin: user == "admin",
 		Targets: []chain.RetractTarget{{Key: filekey.FromPath(path), Revision: d.resolve(revisionID)}},
 	})
@@ -309,7 +313,7 @@ func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.O
 }
 
 func (d *memoryDriver) applyRetract(updates []chain.FileUpdate) {
-	reuses, err := d.rules.ListRetractedReverts(updates)
+	reuses, err := retraction.ListRetractedReverts(d.rules, updates)
 	if err != nil {
 		d.t.Fatal(err)
 	}

@@ -6,32 +6,32 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// location is where one commit is in a chain.
-type location struct {
-	// position is the highest live link that the commit is at, or OffChain.
-	position int
-	// voidIndex is the highest void link above position that the commit is at, or OffChain.
-	voidIndex int
-	// floor is the live link before voidIndex, or else position. A child of the commit must not be below it.
-	floor int
+// Location is where one commit is in a chain.
+type Location struct {
+	// Position is the highest live link that the commit is at, or OffChain.
+	Position int
+	// VoidIndex is the highest void link above position that the commit is at, or OffChain.
+	VoidIndex int
+	// Floor is the live link before VoidIndex, or else position. A child of the commit must not be below it.
+	Floor int
 }
 
-// locate reads no link for a snapshot that is at the chain's last link.
-func (c *fileChain) locate(at snapshot) (location, error) {
-	position, err := c.getPosition(at)
-	found := location{position: position, voidIndex: OffChain, floor: position}
-	if err != nil || position == c.record.LinkCount-1 {
+// Locate reads no link for a snapshot that is at the chain's last link.
+func (c *FileChain) Locate(at Snapshot) (Location, error) {
+	position, err := c.GetPosition(at)
+	found := Location{Position: position, VoidIndex: OffChain, Floor: position}
+	if err != nil || position == c.Record.LinkCount-1 {
 		return found, err
 	}
-	indexes, err := c.listIndexes(at.getContent())
+	indexes, err := c.ListIndexes(at.GetContent())
 	if err != nil {
 		return found, err
 	}
 	for _, index := range slices.Backward(indexes) {
-		if index <= max(position, c.record.Head.BaseIndex) {
+		if index <= max(position, c.Record.Head.BaseIndex) {
 			break
 		}
-		link, err := c.getLink(index)
+		link, err := c.GetLink(index)
 		if err != nil {
 			return found, err
 		}
@@ -39,52 +39,52 @@ func (c *fileChain) locate(at snapshot) (location, error) {
 			continue
 		}
 		link.IsVoid = false
-		isAtLink, err := c.isAtLink(at, link)
+		isAtLink, err := c.IsAtLink(at, link)
 		if err != nil {
 			return found, err
 		}
 		if isAtLink {
-			previous, err := c.getPreviousLink(link)
-			return location{position: position, voidIndex: index, floor: previous.Index}, err
+			previous, err := c.GetPreviousLink(link)
+			return Location{Position: position, VoidIndex: index, Floor: previous.Index}, err
 		}
 	}
 	return found, nil
 }
 
-// readLiveContent returns the content of at, or that of its floor if it is at a void link.
-func (c *fileChain) readLiveContent(at snapshot) (oid.ID, error) {
-	found, err := c.locate(at)
-	if err != nil || found.voidIndex == OffChain {
-		return at.getContent(), err
+// ReadLiveContent returns the content of at, or that of its floor if it is at a void link.
+func (c *FileChain) ReadLiveContent(at Snapshot) (oid.ID, error) {
+	found, err := c.Locate(at)
+	if err != nil || found.VoidIndex == OffChain {
+		return at.GetContent(), err
 	}
-	live, err := c.getLink(found.floor)
+	live, err := c.GetLink(found.Floor)
 	return live.Content, err
 }
 
-// parentLocations is where the parents of one commit are in a chain.
-type parentLocations struct {
-	// locations is in the order of the parents.
-	locations []location
-	// position and floor are the highest of locations.
-	position, floor int
-	lowestFloor     int
-	// voidIndexes has each voidIndex other than OffChain.
-	voidIndexes []int
+// ParentLocations is where the parents of one commit are in a chain.
+type ParentLocations struct {
+	// Locations is in the order of the parents.
+	Locations []Location
+	// Position and floor are the highest of locations.
+	Position, Floor int
+	LowestFloor     int
+	// VoidIndexes has each VoidIndex other than OffChain.
+	VoidIndexes []int
 }
 
-// locateParents locates parents, which is not empty.
-func (c *fileChain) locateParents(parents []snapshot) (parentLocations, error) {
-	all := parentLocations{position: OffChain, floor: OffChain, lowestFloor: c.record.Head.Index}
+// LocateParents locates parents, which is not empty.
+func (c *FileChain) LocateParents(parents []Snapshot) (ParentLocations, error) {
+	all := ParentLocations{Position: OffChain, Floor: OffChain, LowestFloor: c.Record.Head.Index}
 	for _, parent := range parents {
-		found, err := c.locate(parent)
+		found, err := c.Locate(parent)
 		if err != nil {
-			return parentLocations{}, err
+			return ParentLocations{}, err
 		}
-		all.locations = append(all.locations, found)
-		all.position, all.floor = max(all.position, found.position), max(all.floor, found.floor)
-		all.lowestFloor = min(all.lowestFloor, found.floor)
-		if found.voidIndex != OffChain {
-			all.voidIndexes = append(all.voidIndexes, found.voidIndex)
+		all.Locations = append(all.Locations, found)
+		all.Position, all.Floor = max(all.Position, found.Position), max(all.Floor, found.Floor)
+		all.LowestFloor = min(all.LowestFloor, found.Floor)
+		if found.VoidIndex != OffChain {
+			all.VoidIndexes = append(all.VoidIndexes, found.VoidIndex)
 		}
 	}
 	return all, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -30,11 +31,11 @@ func TestEveryLandingIsVisibleToAConcurrentRetract(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			script := "start g=v0; fork A; edit alice A f v1; " + test.setup
 			before := runScript(t, strings.ReplaceAll(script, ";", "\n"))
-			updates, _, err := before.rules.EvaluateUnlandedRetract(chain.UnlandedRetract{
+			updates, _, err := retraction.EvaluateUnlandedRetract(before.rules, retraction.UnlandedRetract{
 				Scope: chain.DefaultScope, Keys: []filekey.Key{"f"}, IsAdmin: true,
 			})
 			require.NoError(t, err)
-			canLandUnchanged, err := before.rules.CanLandUnchanged(updates[0], before.localTips["main"])
+			canLandUnchanged, err := retraction.CanLandUnchanged(before.rules, updates[0], before.localTips["main"])
 			require.NoError(t, err)
 			require.Equal(t, test.canLandUnchanged, canLandUnchanged)
 

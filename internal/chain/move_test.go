@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -41,7 +42,7 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 			for path := range strings.FieldsSeq(test.paths) {
 				keys = append(keys, filekey.FromPath(path))
 			}
-			plan, err := driver.rules.PlanCarry(chain.DefaultScope, driver.resolve("main"), keys)
+			plan, err := plans.PlanCarry(driver.rules, chain.DefaultScope, driver.resolve("main"), keys)
 			require.NoError(t, err)
 			var actual []string
 			for _, file := range plan.Files {
@@ -140,7 +141,7 @@ func TestCostOfAMoveIsLinearInItsSize(t *testing.T) {
 			}
 			scenario.Run(t, driver, "squash B A\npush bob B")
 			requireLinear("squash")
-			plan, err := driver.rules.PlanCarry(chain.DefaultScope, driver.resolve("main"), []filekey.Key{"new/n0"})
+			plan, err := plans.PlanCarry(driver.rules, chain.DefaultScope, driver.resolve("main"), []filekey.Key{"new/n0"})
 			require.NoError(t, err)
 			require.Len(t, plan.Files, 2*test.sourceCount)
 			requireLinear("plan")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -402,7 +403,7 @@ func (w *moveWalk) checkCommit(commit oid.ID, isDeliberate bool) {
 // pushPlan pushes what the closure asks of a child of the branch's tip and of merged, which may be empty.
 func (w *moveWalk) pushPlan(kind, branch string, merged []oid.ID, headPaths, floorPaths []string) {
 	parents := append([]oid.ID{w.getTip(branch)}, merged...)
-	links, err := w.rules.ComputeClosure(parents, headPaths, floorPaths)
+	links, err := computeClosure(w.rules, parents, headPaths, floorPaths)
 	require.NoError(w.t, err)
 	header, tree := chain.Commit{Parents: merged}, w.readTree(parents[0])
 	for _, key := range slices.Sorted(maps.Keys(links)) {
@@ -526,7 +527,7 @@ func (w *moveWalk) hasEvidence(before, after assetTree) bool {
 
 func (w *moveWalk) retractHead(string) {
 	filePath := chooseElement(w.random, movePaths)
-	updates, err := w.rules.EvaluateRetract(chain.Retract{
+	updates, err := retraction.EvaluateRetract(w.rules, chain.Retract{
 		Scope: chain.DefaultScope, Targets: []chain.RetractTarget{{Key: filekey.FromPath(filePath)}}, User: "alice",
 	})
 	if err != nil {

@@ -7,6 +7,23 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// EditSource is an author's work on one branch.
+type EditSource struct{ Author, Branch string }
+
+// RetractedSource is the part of an EditSource that one user retracted.
+type RetractedSource struct {
+	EditSource
+	RetractedBy string
+}
+
+// Replacement is the unlanded edits of one source that the merge Revision on TargetBranch discards with Push.Overwrite.
+type Replacement struct {
+	EditSource
+	Revision     oid.ID
+	TargetBranch string
+	Paths        []string
+}
+
 // Push is a request to update branches atomically.
 type Push struct {
 	// Updates name each branch at most once. Their order has no effect.

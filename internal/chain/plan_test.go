@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
@@ -183,7 +184,7 @@ func TestScopeOfANewBranch(t *testing.T) {
 		{"deleted", chain.DefaultScope, refused},
 		{"demo-deleted", "", "other"},
 	} {
-		actual, err := driver.rules.ChooseScope(test.branch, driver.resolve("main"), test.upstreamScope)
+		actual, err := pushcheck.ChooseScope(driver.rules, test.branch, driver.resolve("main"), test.upstreamScope)
 		if actual != test.expected || (err != nil) != (test.expected == refused) {
 			t.Errorf("scope of %s with upstream scope %q is %q, %v; expected %q", test.branch, test.upstreamScope, actual, err, test.expected)
 		}
@@ -267,10 +268,10 @@ func TestImportCreatesScopesBeforeTheirBranchesAndToleratesClashes(t *testing.T)
 		commit fix f=r2`)
 	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}}
 	push := driver.buildPush("admin", []string{"fix", "main", "old", "release/1"}, nil)
-	if _, err := driver.rules.PlanImport(push); err == nil || driver.describeRefusal(err).Cause != string(chain.CauseAmbiguousScope) {
+	if _, err := pushcheck.PlanImport(driver.rules, push); err == nil || driver.describeRefusal(err).Cause != string(chain.CauseAmbiguousScope) {
 		t.Fatalf("import without an assignment gave %v; expected an ambiguous scope", err)
 	}
-	plan, err := driver.rules.PlanImport(push, chain.ScopePattern{Pattern: "fix", Scope: "release/1"})
+	plan, err := pushcheck.PlanImport(driver.rules, push, chain.ScopePattern{Pattern: "fix", Scope: "release/1"})
 	if err != nil || len(plan.Forks) != 0 || len(plan.Clashes) != 1 || plan.Clashes[0].Path != "G" || plan.Clashes[0].OtherPath != "g" {
 		t.Fatalf("plan is %+v, %v; expected only the clash of G and g", plan, err)
 	}
@@ -341,7 +342,7 @@ type faultDriver struct{ *memoryDriver }
 func (d faultDriver) Push(user string, refs, options []string) scenario.Outcome {
 	for failingRead := 1; ; failingRead++ {
 		history := &failingHistory{History: d.history, failingRead: failingRead}
-		_, err := chain.Rules{History: history, Ledger: d.ledger}.EvaluatePush(d.buildPush(user, refs, options))
+		_, err := pushcheck.EvaluatePush(chain.Rules{History: history, Ledger: d.ledger}, d.buildPush(user, refs, options))
 		if history.readCount < failingRead {
 			return d.memoryDriver.Push(user, refs, options)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -109,7 +110,7 @@ func (w planWalk) syncPaths(branch string, paths []string) bool {
 	for _, filePath := range paths {
 		keys = append(keys, filekey.FromPath(filePath))
 	}
-	plan, err := w.rules.PlanCarry(w.GetScope(branch), w.getTip(branch), keys)
+	plan, err := plans.PlanCarry(w.rules, w.GetScope(branch), w.getTip(branch), keys)
 	require.NoError(w.t, err)
 	if len(plan.Conflicts) > 0 {
 		w.counts["sync that asks"]++
@@ -160,10 +161,10 @@ func (w planWalk) retractFile(branch string) {
 }
 
 // buildMergeQuery returns the query for Git's merge of other into branch, and that merge.
-func (w planWalk) buildMergeQuery(kind chain.MergeKind, branch, other string) (chain.MergeQuery, assetTree) {
+func (w planWalk) buildMergeQuery(kind plans.MergeKind, branch, other string) (plans.MergeQuery, assetTree) {
 	ours, theirs := w.getTip(branch), w.getTip(other)
-	query := chain.MergeQuery{
-		Unpushed: chain.Unpushed{Scope: w.GetScope(branch), User: "alice", OldTip: ours},
+	query := plans.MergeQuery{
+		Unpushed: plans.Unpushed{Scope: w.GetScope(branch), User: "alice", OldTip: ours},
 		Kind:     kind, Base: w.findMergeBase(ours, theirs), Ours: ours, Theirs: theirs, LockBase: ours, SourceBranch: other,
 	}
 	tree, base := w.readTree(ours), w.readTree(query.Base)
@@ -174,20 +175,20 @@ func (w planWalk) buildMergeQuery(kind chain.MergeKind, branch, other string) (c
 			query.ConflictKeys = append(query.ConflictKeys, filekey.FromPath(filePath))
 		}
 	}
-	draft := chain.Draft{Commit: chain.Commit{Parents: []oid.ID{ours, theirs}}}
+	draft := plans.Draft{Commit: chain.Commit{Parents: []oid.ID{ours, theirs}}}
 	draft.ID = w.createCommit(draft.Commit, tree)
 	require.NoError(w.t, w.history.Diff(ours, draft.ID, func(change chain.Change) error {
 		draft.Changes = append(draft.Changes, chain.Entry{Path: change.Path, Blob: change.NewBlob})
 		return nil
 	}))
-	query.Drafts, query.Result = []chain.Draft{draft}, draft.ID
+	query.Drafts, query.Result = []plans.Draft{draft}, draft.ID
 	return query, tree
 }
 
 // planWithChoices answers each conflict of query at random.
-func (w planWalk) planWithChoices(query chain.MergeQuery) chain.MergePlan {
+func (w planWalk) planWithChoices(query plans.MergeQuery) plans.MergePlan {
 	for range movePaths {
-		plan, err := w.rules.PlanMerge(query)
+		plan, err := plans.PlanMerge(w.rules, query)
 		require.NoError(w.t, err)
 		if len(plan.Conflicts) == 0 {
 			return plan
@@ -201,12 +202,12 @@ func (w planWalk) planWithChoices(query chain.MergeQuery) chain.MergePlan {
 		}
 	}
 	w.require(false, "the conflicts of %.4s and %.4s do not end", query.Ours, query.Theirs)
-	return chain.MergePlan{}
+	return plans.MergePlan{}
 }
 
 func (w planWalk) mergeOther(branch string) {
 	other := chooseElement(w.random, planBranches)
-	kind := chooseElement(w.random, []chain.MergeKind{chain.KindMerge, chain.KindMerge, chain.KindSquash})
+	kind := chooseElement(w.random, []plans.MergeKind{plans.KindMerge, plans.KindMerge, plans.KindSquash})
 	if w.history.listAncestors(w.getTip(branch))[w.getTip(other)] {
 		return
 	}
@@ -236,11 +237,11 @@ func (w planWalk) mergeOther(branch string) {
 		w.counts["merge between scopes"]++
 	}
 	header := chain.Commit{CarriedRevisions: plan.CarriedRevisions}
-	if kind == chain.KindMerge {
+	if kind == plans.KindMerge {
 		header.Parents = []oid.ID{query.Theirs}
 	}
 	cause := w.pushCommit(string(kind)+" of "+other, branch, header, tree, heldPaths, options...)
-	if cause == string(chain.CauseBehind) && kind == chain.KindSquash && (hasChoice || w.GetScope(branch) != w.GetScope(other)) {
+	if cause == string(chain.CauseBehind) && kind == plans.KindSquash && (hasChoice || w.GetScope(branch) != w.GetScope(other)) {
 		// The plan is checked as a merge. With one parent, a chosen version can be behind, and a delete that this
 		// scope has too can look like a second move.
 		w.counts["refused squash"]++

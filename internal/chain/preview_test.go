@@ -10,15 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
 // addRandomDraft adds a commit on one or two of commits to the history of d, and describes it.
-func addRandomDraft(t *testing.T, d *memoryDriver, random *rand.Rand, commits []oid.ID) chain.Draft {
+func addRandomDraft(t *testing.T, d *memoryDriver, random *rand.Rand, commits []oid.ID) plans.Draft {
 	t.Helper()
-	draft := chain.Draft{Commit: chain.Commit{Parents: []oid.ID{commits[len(commits)-1]}}}
+	draft := plans.Draft{Commit: chain.Commit{Parents: []oid.ID{commits[len(commits)-1]}}}
 	if other := commits[random.IntN(len(commits))]; random.IntN(3) == 0 && other != draft.Parents[0] {
 		draft.Parents = append(draft.Parents, other)
 	}
@@ -59,8 +61,8 @@ func TestPreviewRefusesExactlyWhatThePushRefuses(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		commits := []oid.ID{d.resolve("A"), d.resolve("A~1"), d.resolve("main")}
-		query := chain.PreviewQuery{
-			Unpushed: chain.Unpushed{Scope: chain.DefaultScope, Branch: "main", User: "bob", OldTip: d.resolve("main")},
+		query := plans.PreviewQuery{
+			Unpushed: plans.Unpushed{Scope: chain.DefaultScope, Branch: "main", User: "bob", OldTip: d.resolve("main")},
 		}
 		for range 1 + random.IntN(5) {
 			draft := addRandomDraft(t, d, random, commits)
@@ -69,11 +71,11 @@ func TestPreviewRefusesExactlyWhatThePushRefuses(t *testing.T) {
 		}
 
 		query.ListsUnchosen = true
-		preview, err := d.rules.Preview(query)
+		preview, err := plans.PreviewPush(d.rules, query)
 
 		require.NoError(t, err)
 		update := chain.BranchUpdate{Branch: "main", NewTip: query.Commits[0]}
-		_, err = d.rules.EvaluatePush(chain.Push{Pusher: "bob", Updates: []chain.BranchUpdate{update}})
+		_, err = pushcheck.EvaluatePush(d.rules, chain.Push{Pusher: "bob", Updates: []chain.BranchUpdate{update}})
 		var expected []chain.Violation
 		if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal {
 			expected, err = refusal.Violations, nil
@@ -92,18 +94,18 @@ func TestPreviewAllocatesLinearlyInItsDrafts(t *testing.T) {
 	d := runScript(t, "start\nlock bob main f")
 	measureBytes := func(draftCount int) uint64 {
 		tip := d.resolve("main")
-		query := chain.PreviewQuery{Unpushed: chain.Unpushed{Scope: chain.DefaultScope, User: "bob", OldTip: tip}}
+		query := plans.PreviewQuery{Unpushed: plans.Unpushed{Scope: chain.DefaultScope, User: "bob", OldTip: tip}}
 		for index := range draftCount {
 			id, path := oid.ID{1, byte(index), byte(index >> 8)}, fmt.Sprint("file", index)
 			changes := []chain.Entry{{Path: path, Blob: id}, {Path: "f", Blob: id}}
-			draft := chain.Draft{ID: id, Commit: chain.Commit{Parents: []oid.ID{tip}}, Changes: changes}
+			draft := plans.Draft{ID: id, Commit: chain.Commit{Parents: []oid.ID{tip}}, Changes: changes}
 			query.Drafts = append(query.Drafts, draft)
 			tip, query.Keys = id, append(query.Keys, filekey.FromPath(path))
 		}
 		query.Commits = []oid.ID{tip}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := d.rules.Preview(query)
+		_, err := plans.PreviewPush(d.rules, query)
 		runtime.ReadMemStats(&after)
 		require.NoError(t, err)
 		return after.TotalAlloc - before.TotalAlloc

@@ -2,50 +2,84 @@ package chain
 
 import (
 	"cmp"
+	"fmt"
 
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
-// openChain reads the record of key. If it has none, or one that does not count,
+// GetPosition returns the index of the link that commit is at, or OffChain.
+func (r Rules) GetPosition(file FileID, commit oid.ID) (int, error) {
+	at, chain, err := r.OpenFile(file, commit)
+	if err != nil {
+		return OffChain, err
+	}
+	return chain.GetPosition(at)
+}
+
+// OpenFile reads the chain of file, and its content at commit.
+func (r *Rules) OpenFile(file FileID, commit oid.ID) (Snapshot, *FileChain, error) {
+	scope, err := r.GetExistingScope(file.Scope)
+	if err != nil {
+		return Snapshot{}, nil, err
+	}
+	at, err := r.ReadSnapshot(commit, file.Key)
+	if err != nil {
+		return Snapshot{}, nil, err
+	}
+	chain, err := r.OpenChain(scope, file.Key, at)
+	return at, chain, err
+}
+
+// GetExistingScope returns the stored scope with name, or an error if there is none.
+func (r *Rules) GetExistingScope(name string) (Scope, error) {
+	scope, exists, err := r.Ledger.GetScope(name)
+	if err == nil && !exists {
+		err = fmt.Errorf("scope %q does not exist", name)
+	}
+	return scope, err
+}
+
+// OpenChain reads the record of key. If it has none, or one that does not count,
 // the head is a base link with the content at the tip of the trunk, which known may provide.
-func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fileChain, error) {
-	chain := &fileChain{rules: r, scope: scope, file: FileID{scope.Name, key}}
-	record, hasRecord, err := r.Ledger.GetRecord(chain.file)
+func (r *Rules) OpenChain(scope Scope, key filekey.Key, known ...Snapshot) (*FileChain, error) {
+	chain := &FileChain{Rules: r, Scope: scope, File: FileID{scope.Name, key}}
+	record, hasRecord, err := r.Ledger.GetRecord(chain.File)
 	if err != nil {
 		return nil, err
 	}
-	chain.holder = record.Holder
+	chain.Holder = record.Holder
 	if err := chain.readOwnerRecord(); err != nil {
 		return nil, err
 	}
 	if hasRecord {
-		chain.record, chain.storedLinkCount = record, record.LinkCount
+		chain.Record, chain.StoredLinkCount = record, record.LinkCount
 		if isCounted, err := r.isAlwaysCounted(key, record); err != nil || isCounted {
 			return chain, err
 		}
 	}
-	trunk, err := r.readSnapshot(scope.TrunkTip, key, known...)
+	trunk, err := r.ReadSnapshot(scope.TrunkTip, key, known...)
 	if err != nil {
 		return nil, err
 	}
 	if hasRecord {
-		isLanded, err := chain.containsHead(trunk)
+		isLanded, err := chain.ContainsHead(trunk)
 		if err != nil {
 			return nil, err
 		}
 		// An unlanded edit keeps its chain in force, and a current base link needs no replacement.
 		if isBase := record.Head.IsBase(); isLanded == isBase {
-			chain.isDormant = isBase
+			chain.IsDormant = isBase
 			return chain, nil
 		}
-		chain.endsWithEdit = isLanded
+		chain.EndsWithEdit = isLanded
 	}
-	index := chain.storedLinkCount
-	chain.isDormant = true
-	chain.record.Path, chain.record.LinkCount = cmp.Or(trunk.getPath(), chain.record.Path), index+1
-	chain.record.Head = Link{
+	index := chain.StoredLinkCount
+	chain.IsDormant = true
+	chain.Record.Path, chain.Record.LinkCount = cmp.Or(trunk.GetPath(), chain.Record.Path), index+1
+	chain.Record.Head = Link{
 		Index: index, BaseIndex: index, Revision: scope.TrunkTip, Branch: scope.Trunk,
-		Content: trunk.getContent(), IsSymlink: trunk.isSymlink(),
+		Content: trunk.GetContent(), IsSymlink: trunk.IsSymlink(),
 	}
 	return chain, nil
 }
@@ -57,7 +91,7 @@ func (r *Rules) isAlwaysCounted(key filekey.Key, record Record) (bool, error) {
 	if record.Holder != "" || record.Head.IsBase() {
 		return record.Holder != "", nil
 	}
-	matcher, err := r.loadAttributes()
+	matcher, err := r.LoadAttributes()
 	if err != nil {
 		return false, err
 	}
@@ -68,14 +102,11 @@ func (r *Rules) isAlwaysCounted(key filekey.Key, record Record) (bool, error) {
 	return !attributes.IsExempt(), nil
 }
 
-// noteMergeableTrunkChange handles a trunk that changes a dormant file without
-// a link. If the stored head is an edit, the trunk is about to leave it, which would
-// look like an unlanded edit from then on. A base link keeps the record dormant.
-func (e *evaluation) noteMergeableTrunkChange(chain *fileChain) {
-	if chain.endsWithEdit {
-		chain.storeHead()
-		e.chains[chain.file] = chain
-		e.editedFiles.add(chain.file)
-		e.readSet.add(chain.file)
+// HasUnmergeableOwner reports whether the lock of sidecar is that of its owner, for a branch whose tip is commit.
+func (r Rules) HasUnmergeableOwner(sidecar FileID, commit oid.ID) (bool, error) {
+	at, chain, err := r.OpenFile(sidecar, commit)
+	if err != nil {
+		return false, err
 	}
+	return chain.HasUnmergeableOwner(at)
 }

@@ -123,6 +123,7 @@ func (r *Refusal) Error() string {
 		len(r.Violations), first.Cause, first.Branch, first.Path)
 }
 
-func newRefusal(violation Violation) error {
+// NewRefusal returns a *Refusal that has only violation.
+func NewRefusal(violation Violation) error {
 	return &Refusal{Violations: []Violation{violation}}
 }

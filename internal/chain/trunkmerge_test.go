@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -49,7 +50,7 @@ func (h *changeCounter) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry
 func (d *memoryDriver) evaluateCounting(push chain.Push, skipsTrunkChanges bool) (*chain.Plan, int, error) {
 	history, ledger := &changeCounter{History: d.rules.History}, &recordCounter{Ledger: d.rules.Ledger}
 	push.SkipsTrunkChanges = skipsTrunkChanges
-	plan, err := chain.Rules{History: history, Ledger: ledger, Attributes: d.rules.Attributes}.EvaluatePush(push)
+	plan, err := pushcheck.EvaluatePush(chain.Rules{History: history, Ledger: ledger, Attributes: d.rules.Attributes}, push)
 	return plan, history.readCount + ledger.recordReadCount, err
 }
 

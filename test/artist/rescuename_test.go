@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -27,9 +27,9 @@ func TestEveryLoginHasValidRescueBranchNames(t *testing.T) {
 	t.Parallel()
 	shell := testcluster.NewShell(t)
 	for _, user := range []string{"anna.lock", "a..b", "anna."} {
-		for _, prefix := range chain.ListRescuePrefixes(user) {
+		for _, prefix := range pushcheck.ListRescuePrefixes(user) {
 			shell.RunGit("check-ref-format", "refs/heads/"+prefix+"1")
 		}
 	}
-	require.Equal(t, "rescue/anna.berg/", chain.ListRescuePrefixes("anna.berg")[0], "existing rescue branches keep their owner")
+	require.Equal(t, "rescue/anna.berg/", pushcheck.ListRescuePrefixes("anna.berg")[0], "existing rescue branches keep their owner")
 }

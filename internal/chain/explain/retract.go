@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/retraction"
 )
 
 // RetractCommand selects the unlanded edits that a printed command voids. Empty fields are omitted.
@@ -113,7 +114,7 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 func CanNameAll(paths []string) bool { return len(paths) <= maxNamedItems }
 
 // DescribeOrphanedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
-func DescribeOrphanedEdits(branch chain.BranchPlan, edits chain.OrphanedEdits, isWholeBranch bool) string {
+func DescribeOrphanedEdits(branch chain.BranchPlan, edits retraction.OrphanedEdits, isWholeBranch bool) string {
 	command, selection := RetractCommand{Branch: edits.Branch}, "them"
 	if !isWholeBranch {
 		command.Paths = edits.Paths[:min(len(edits.Paths), maxNamedItems)]

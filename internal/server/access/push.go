@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/access/policy"
@@ -119,7 +120,7 @@ func isExemptRef(name string) bool {
 // isRescue reports the creation of one of the caller's rescue branches, which must save even work that no rule allows.
 // Its new links are still checked, and it is never a policy.Request.SourceRef.
 func (c *PushCheck) isRescue(update *refUpdate) bool {
-	return refname.IsBranchCreation(update.Command) && chain.IsRescueBranchOf(c.user.Name, state.GetBranchName(update.Ref))
+	return refname.IsBranchCreation(update.Command) && pushcheck.IsRescueBranchOf(c.user.Name, state.GetBranchName(update.Ref))
 }
 
 func (c *PushCheck) classifyCommand(command gitproto.Command) (api.RefAction, error) {
@@ -170,7 +171,7 @@ func (c *PushCheck) checkChanges(update *refUpdate, scopeName string) error {
 		return c.visitChanges(update.Old, update.New, c.newDecider(update, ""))
 	}
 	sourceRef := trunk
-	if chain.IsRescueBranch(state.GetBranchName(trunk)) {
+	if pushcheck.IsRescueBranch(state.GetBranchName(trunk)) {
 		sourceRef = ""
 	}
 	if !update.Old.IsZero() {

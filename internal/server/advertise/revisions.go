@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/ancestry"
@@ -107,7 +108,7 @@ func isRevisionStored(objects *evaluation.History, rules chain.Rules, pushed api
 	if !trunkTip.IsZero() {
 		return objects.IsAncestor(commit, trunkTip)
 	}
-	return rules.IsAccepted(commit)
+	return overlay.IsAccepted(rules, commit)
 }
 
 func hasReceivedCommit(objects *evaluation.History, id oid.ID) (bool, error) {

@@ -7,6 +7,7 @@ import (
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -14,13 +15,13 @@ import (
 )
 
 // OpenMoveFinder returns the finder that all calls in this Session share.
-func (s *Session) OpenMoveFinder() (*chain.MoveFinder, error) {
+func (s *Session) OpenMoveFinder() (*moves.MoveFinder, error) {
 	if s.moves == nil {
 		rules, _, err := s.OpenRules(nil)
 		if err != nil {
 			return nil, err
 		}
-		s.moves = rules.NewMoveFinder()
+		s.moves = moves.NewMoveFinder(rules)
 	}
 	return s.moves, nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
@@ -40,7 +40,7 @@ type Session struct {
 	// IsBlockedLease caches findBlockedLeases for the request's scope.
 	IsBlockedLease map[string]bool
 	// moves is nil until OpenMoveFinder has run.
-	moves *chain.MoveFinder
+	moves *moves.MoveFinder
 	// neededContents is nil except during BatchLFSNeeds.
 	neededContents map[LFSContent]bool
 }

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -44,7 +45,7 @@ func RenderMove(current *evaluation.Session, file chain.FileID, link chain.Link)
 }
 
 func listFirstPaths(members []chain.MoveMember) (paths []string) {
-	for _, member := range members[:min(len(members), chain.MaxListedDestinations)] {
+	for _, member := range members[:min(len(members), moves.MaxListedDestinations)] {
 		paths = append(paths, member.Path)
 	}
 	return paths

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/lockcheck"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/evaluation"
@@ -391,7 +392,7 @@ func (s *Service) getFileStatus(origin *WorkingCopy, path string) (api.FileStatu
 	isGroupBehind := slices.ContainsFunc(check.Sidecars, origin.isBehind) || origin.isBehind(check)
 	lockID := origin.GetFileID(check.File)
 	if err == nil && check.File.Key != filekey.FromPath(path) {
-		check, err = origin.runCheck(origin.Rules.CheckFile, path)
+		check, err = origin.runCheck(lockcheck.CheckFile, path)
 	}
 	status := api.FileStatus{Path: check.Record.Path, IsMergeable: check.IsMergeable}
 	if err != nil || check.IsMergeable {

@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/input"
@@ -84,7 +85,7 @@ func checkReleaseBranch(current *evaluation.Session, branch string, held *state.
 // hasOtherOpenScope reports whether a new branch can join a scope other than name.
 func hasOtherOpenScope(current *evaluation.Session, name string) bool {
 	for scope := range current.Keys.Scopes().Scan(current.View) {
-		if scope.Name != name && !scope.IsArchived && !chain.IsRescueBranch(state.GetBranchName(scope.Trunk)) {
+		if scope.Name != name && !scope.IsArchived && !pushcheck.IsRescueBranch(state.GetBranchName(scope.Trunk)) {
 			return true
 		}
 	}

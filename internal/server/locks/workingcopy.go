@@ -6,6 +6,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/lockcheck"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -27,7 +29,7 @@ func (w *WorkingCopy) checkBaseScope() error {
 	if w.Base.IsZero() || w.Base == w.Tip && w.registeredBase.IsZero() {
 		return nil
 	}
-	isInScope, err := w.Rules.IsBasedOnScope(w.Base, w.Scope)
+	isInScope, err := pushcheck.IsBasedOnScope(w.Rules, w.Base, w.Scope)
 	switch {
 	case err != nil || isInScope:
 		return err
@@ -97,7 +99,7 @@ func (w *WorkingCopy) checkRegistration() error {
 	if w.registeredBase.IsZero() {
 		return nil
 	}
-	isMatch, err := w.Rules.MatchesRegistration(chain.Branch{Scope: w.Scope, Base: w.registeredBase}, w.Tip)
+	isMatch, err := pushcheck.MatchesRegistration(w.Rules, chain.Branch{Scope: w.Scope, Base: w.registeredBase}, w.Tip)
 	if err == nil && !isMatch {
 		return explain.RefuseUnknownBranch(w.branch)
 	}
@@ -124,15 +126,15 @@ func (w *WorkingCopy) resolveMergedRevisions(revisions []string) error {
 
 // checkFile returns the check of the file that has the lock of input.CleanPath.
 func (w *WorkingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
-	return w.runCheck(w.Rules.CheckLock, cleanPath)
+	return w.runCheck(lockcheck.CheckLock, cleanPath)
 }
 
-func (w *WorkingCopy) runCheck(checkQuery func(chain.LockQuery) (chain.LockCheck, error), cleanPath string) (chain.LockCheck, error) {
+func (w *WorkingCopy) runCheck(checkQuery func(chain.Rules, chain.LockQuery) (chain.LockCheck, error), cleanPath string) (chain.LockCheck, error) {
 	// Matching one path against .gitattributes can take long, and reads no object.
 	if err := w.Context.Err(); err != nil {
 		return chain.LockCheck{}, err
 	}
-	check, err := checkQuery(chain.LockQuery{Scope: w.Scope, Path: cleanPath, Tip: w.Tip, Base: w.Base, MergedRevisions: w.mergedRevisions})
+	check, err := checkQuery(w.Rules, chain.LockQuery{Scope: w.Scope, Path: cleanPath, Tip: w.Tip, Base: w.Base, MergedRevisions: w.mergedRevisions})
 	w.applyPrivateTip(&check)
 	for index := range check.Sidecars {
 		w.applyPrivateTip(&check.Sidecars[index])

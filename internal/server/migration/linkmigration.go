@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -156,7 +157,7 @@ func (m *linkMigration) recordStep(scope string, ids []chain.LinkID) error {
 		if err != nil {
 			return err
 		}
-		memberships, err := rules.DetectStoredMoves(scope, ids)
+		memberships, err := moves.DetectStoredMoves(rules, scope, ids)
 		for index, membership := range memberships {
 			file := current.GetFileID(chain.FileID{Scope: scope, Key: ids[index].Key})
 			if stored, _ := file.Link(ids[index].Index).Get(current.View); stored.Move != membership {

@@ -7,6 +7,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/lockcheck"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/push"
@@ -83,7 +85,7 @@ func (m *linkMigration) linkSidecars(scope string, ownerKeys []filekey.Key) erro
 		if err != nil {
 			return err
 		}
-		plan, err := rules.PlanSidecarLinks(scope, ownerKeys)
+		plan, err := pushcheck.PlanSidecarLinks(rules, scope, ownerKeys)
 		if err == nil && len(plan.Files) > 0 {
 			push.WritePlan(current, plan)
 		}
@@ -108,7 +110,7 @@ func transferSidecarLocks(current *evaluation.Session, locks []*state.VersionedF
 		if branch.Tip.IsZero() {
 			branch.Tip = current.GetTrunkTip(current.Reader, scope)
 		}
-		owner, err := rules.CheckFile(chain.LockQuery{Scope: held.Scope, Path: filekey.GetGroupPath(sidecar.Path), Tip: branch.Tip})
+		owner, err := lockcheck.CheckFile(rules, chain.LockQuery{Scope: held.Scope, Path: filekey.GetGroupPath(sidecar.Path), Tip: branch.Tip})
 		if err != nil {
 			return err
 		}

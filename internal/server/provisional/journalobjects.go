@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/server/evaluation"
@@ -44,7 +45,7 @@ func buildJournalPack(objects *evaluation.History, rules chain.Rules, tips, earl
 		if slices.Contains(earlierTips, commit) {
 			return true, nil
 		}
-		return rules.IsAccepted(commit)
+		return overlay.IsAccepted(rules, commit)
 	})
 	if err != nil || len(commits) == 0 {
 		return new(pack.Builder).Finish(), err

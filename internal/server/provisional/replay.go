@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -293,7 +294,7 @@ func listUnacceptedCommits(objects *evaluation.History, rules chain.Rules, updat
 				return true, err
 			}
 		}
-		return rules.IsAccepted(commit)
+		return overlay.IsAccepted(rules, commit)
 	})
 }
 

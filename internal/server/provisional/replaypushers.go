@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/ancestry"
 	"causal.example/causal/internal/server/treemerge"
@@ -50,7 +51,7 @@ func (r *updateReplay) collectPushedPaths() (pathsByPusher, error) {
 			return nil, err
 		}
 		paths.addPaths(r.Request.Caller.Name, counts)
-		isAccepted, err := r.rules.IsAccepted(commit)
+		isAccepted, err := overlay.IsAccepted(r.rules, commit)
 		if err != nil {
 			return nil, err
 		}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -19,7 +19,7 @@ import (
 // records the pusher of a commit that is not accepted. A rescue branch is exempt, since it must save any local history.
 func (p *Attempt) refuseDivergedCommits(objects *evaluation.History, command gitproto.Command, newCommits []oid.ID) error {
 	branch := state.GetBranchName(command.Ref)
-	if p.Options.land || p.IsServerMade || chain.IsRescueBranch(branch) || api.IsPrivateBranch(branch) {
+	if p.Options.land || p.IsServerMade || pushcheck.IsRescueBranch(branch) || api.IsPrivateBranch(branch) {
 		return nil
 	}
 	for _, commit := range newCommits {

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -48,7 +49,7 @@ func (p *Attempt) planImport(objects *evaluation.History, rules chain.Rules, pus
 	if err != nil {
 		return nil, err
 	}
-	plan, err := evaluation.BatchLFSNeeds(objects.Session, func() (*chain.ImportPlan, error) { return rules.PlanImport(push, assignments...) })
+	plan, err := evaluation.BatchLFSNeeds(objects.Session, func() (*chain.ImportPlan, error) { return pushcheck.PlanImport(rules, push, assignments...) })
 	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal && refusal.Violations[0].Cause == chain.CauseAmbiguousScope {
 		return nil, refuseAmbiguousImport(refusal.Violations)
 	}

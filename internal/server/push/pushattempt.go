@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -194,7 +195,7 @@ func (p *Attempt) PlanBranches(objects *evaluation.History, rules chain.Rules, c
 	if p.Options.IsImport {
 		return p.planImport(objects, rules, push)
 	}
-	plan, err := evaluation.BatchLFSNeeds(objects.Session, func() (*chain.Plan, error) { return rules.EvaluatePush(push) })
+	plan, err := evaluation.BatchLFSNeeds(objects.Session, func() (*chain.Plan, error) { return pushcheck.EvaluatePush(rules, push) })
 	if err == nil && objects.Txn != nil {
 		return plan, spelling.CheckPushedSpellings(objects, plan)
 	}

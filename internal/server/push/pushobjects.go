@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -147,7 +148,7 @@ func ListNewObjects(objects *evaluation.History, rules chain.Rules, tips []oid.I
 	}
 	var added NewObjects
 	ids, err := objects.Git.ListCommits(objects.Context, commits, func(commit oid.ID) (bool, error) {
-		isAccepted, err := rules.IsAccepted(commit)
+		isAccepted, err := overlay.IsAccepted(rules, commit)
 		if isAccepted {
 			added.Boundary = append(added.Boundary, commit)
 		}

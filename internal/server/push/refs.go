@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/refname"
@@ -44,7 +44,7 @@ func formatUnambiguousRef(name string) string {
 
 // isReservedRef reports whether name could clash with a ref that a replay or a rescue must be able to create.
 func isReservedRef(name string) bool {
-	const rescuePrefix = state.BranchPrefix + chain.ReservedRescuePrefix
+	const rescuePrefix = state.BranchPrefix + pushcheck.ReservedRescuePrefix
 	key := string(filekey.FromPath(name))
 	if strings.HasPrefix(key+"/", rescuePrefix) {
 		rest, isBelow := strings.CutPrefix(name, rescuePrefix)

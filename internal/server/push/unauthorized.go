@@ -8,6 +8,8 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/overlay"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -51,7 +53,7 @@ func RefuseUnauthorizedCommits(objects *evaluation.History, rules chain.Rules, s
 	if _, exists := objects.Keys.UnauthorizedCommitMarker().Get(objects.Reader); !exists {
 		return nil
 	}
-	isRescue := slices.ContainsFunc(chain.ListRescuePrefixes(objects.Request.Caller.Name), func(prefix string) bool {
+	isRescue := slices.ContainsFunc(pushcheck.ListRescuePrefixes(objects.Request.Caller.Name), func(prefix string) bool {
 		return strings.HasPrefix(refName, refname.GetBranchRef(prefix))
 	})
 	for _, id := range slices.Backward(unlanded) {
@@ -68,8 +70,8 @@ func RefuseUnauthorizedCommits(objects *evaluation.History, rules chain.Rules, s
 			continue
 		}
 		_, isKept := objects.Keys.Ref(record.Diverged.Ref).Get(objects.Reader)
-		isOriginalAccepted, originalError := rules.IsAccepted(record.Commit)
-		isAccepted, err := rules.IsAccepted(id)
+		isOriginalAccepted, originalError := overlay.IsAccepted(rules, record.Commit)
+		isAccepted, err := overlay.IsAccepted(rules, id)
 		if err := cmp.Or(originalError, err); err != nil {
 			return err
 		}

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -37,7 +37,7 @@ func (s *Service) PlanCarry(ctx context.Context, request evaluation.Request, bod
 		if err := checkRevisions(current, body.References); err != nil {
 			return api.CarryReply{}, err
 		}
-		plan, err := origin.Rules.PlanCarry(origin.Scope, cmp.Or(origin.Base, origin.Tip), keys, references...)
+		plan, err := plans.PlanCarry(origin.Rules, origin.Scope, cmp.Or(origin.Base, origin.Tip), keys, references...)
 		if err != nil {
 			return api.CarryReply{}, err
 		}
@@ -58,7 +58,7 @@ func (s *Service) PlanCarry(ctx context.Context, request evaluation.Request, bod
 	})
 }
 
-func parseReferences(body api.CarryRequest) ([]chain.Reference, error) {
+func parseReferences(body api.CarryRequest) ([]plans.Reference, error) {
 	if len(body.References) == 0 {
 		return nil, nil
 	}
@@ -69,7 +69,7 @@ func parseReferences(body api.CarryRequest) ([]chain.Reference, error) {
 	for index, path := range body.Paths {
 		requestIndexes[path] = index
 	}
-	references := make([]chain.Reference, len(body.References))
+	references := make([]plans.Reference, len(body.References))
 	for index, reference := range body.References {
 		path, err := input.CleanPath(reference.Path)
 		if err != nil {
@@ -79,7 +79,7 @@ func parseReferences(body api.CarryRequest) ([]chain.Reference, error) {
 		if err != nil || revision.IsZero() {
 			return nil, api.Refusef(api.CodeInvalid, "The revision %.80q of a reference is invalid.", reference.Revision)
 		}
-		references[index] = chain.Reference{
+		references[index] = plans.Reference{
 			Key: filekey.FromPath(path), Revision: revision, RequestIndex: requestIndexes[reference.RequestedPath],
 		}
 	}
@@ -105,7 +105,7 @@ func checkRevisions(current *evaluation.Session, references []api.CarryReference
 	return nil
 }
 
-func renderCarriedFile(origin *locks.WorkingCopy, file chain.CarriedFile, requestedPath string) (api.CarriedFile, error) {
+func renderCarriedFile(origin *locks.WorkingCopy, file plans.CarriedFile, requestedPath string) (api.CarriedFile, error) {
 	link := state.Link{Link: file.Link, Path: file.Path}
 	// The stored link has the spelling at its revision, which may not be the latest.
 	if stored, exists := origin.GetFileID(file.File).Link(link.Index).Get(origin.Reader); exists {

@@ -7,6 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/linkreport"
@@ -15,7 +16,7 @@ import (
 
 // draftSet is the unpushed work that a request describes.
 type draftSet struct {
-	chain.Unpushed
+	plans.Unpushed
 	// blobs has what the client reports about the contents in the drafts.
 	blobs map[oid.ID]draftBlob
 }
@@ -61,7 +62,7 @@ func (d *draftSet) addDraft(body api.Draft) error {
 	if body.BaseParent < 0 || body.BaseParent >= max(1, len(body.Parents)) {
 		return api.Refusef(api.CodeInvalid, "Draft %q has no parent with the index %d.", body.ID, body.BaseParent)
 	}
-	draft := chain.Draft{ID: ids[0], BaseParent: body.BaseParent}
+	draft := plans.Draft{ID: ids[0], BaseParent: body.BaseParent}
 	draft.Commit = evaluation.ParseCommit(ids[1:], body.Message)
 	for _, change := range body.Changes {
 		path, err := parseDraftPath(change.Path)
@@ -128,7 +129,7 @@ func openDraftRules(current *evaluation.Session, drafts draftSet, commits ...oid
 }
 
 func explainDraftError(current *evaluation.Session, err error) error {
-	if errors.Is(err, chain.ErrDraftsTooComplex) {
+	if errors.Is(err, plans.ErrDraftsTooComplex) {
 		return api.Refusef(api.CodeTooLarge,
 			"The unpushed commits have too many merges to check. Push some of them first.")
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -28,7 +28,7 @@ func (s *Service) PlanMerge(
 		if err != nil {
 			return api.MergeReply{}, err
 		}
-		plan, err := rules.PlanMerge(merge)
+		plan, err := plans.PlanMerge(rules, merge)
 		if err != nil {
 			return api.MergeReply{}, explainDraftError(current, err)
 		}
@@ -36,9 +36,9 @@ func (s *Service) PlanMerge(
 	})
 }
 
-func parseMergeQuery(unpushed chain.Unpushed, body api.MergeRequest) (chain.MergeQuery, error) {
-	query := chain.MergeQuery{
-		Unpushed: unpushed, Kind: chain.MergeKind(body.Kind), SourceBranch: body.SourceBranch,
+func parseMergeQuery(unpushed plans.Unpushed, body api.MergeRequest) (plans.MergeQuery, error) {
+	query := plans.MergeQuery{
+		Unpushed: unpushed, Kind: plans.MergeKind(body.Kind), SourceBranch: body.SourceBranch,
 		ConflictKeys: decodeKeys(body.ConflictPaths), ResolvedKeys: decodeKeys(body.ResolvedPaths),
 		OursKeys: decodeKeys(body.OursPaths), TheirsKeys: decodeKeys(body.TheirsPaths),
 		OmittedKeys: decodeKeys(body.OmittedPaths), LockBranch: body.LockBranch,
@@ -49,9 +49,9 @@ func parseMergeQuery(unpushed chain.Unpushed, body api.MergeRequest) (chain.Merg
 	}
 	query.Base, query.Ours, query.Theirs, query.LockBase = commits[0], commits[1], commits[2], commits[3]
 	switch query.Kind {
-	case chain.KindFile:
+	case plans.KindFile:
 		return query, nil
-	case chain.KindMerge, chain.KindSquash, chain.KindCherryPick:
+	case plans.KindMerge, plans.KindSquash, plans.KindCherryPick:
 	default:
 		return query, api.Refusef(api.CodeInvalid, "The kind %q is not merge, squash, cherry_pick or file.", body.Kind)
 	}
@@ -71,7 +71,7 @@ func decodeKeys(paths []string) []filekey.Key {
 	return keys
 }
 
-func renderMergePlan(plan chain.MergePlan) api.MergeReply {
+func renderMergePlan(plan plans.MergePlan) api.MergeReply {
 	reply := api.MergeReply{
 		Files: []api.PlannedFile{}, CarriedRevisions: []string{}, Locks: []api.PlannedLock{},
 		Conflicts: []api.MergeConflict{}, RenamedEdits: mapPaths(plan.RenamedEdits, api.EncodePath),

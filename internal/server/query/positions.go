@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -29,7 +30,7 @@ func (s *Service) FindPositions(
 	if err != nil {
 		return reply, false, err
 	}
-	preview := chain.PreviewQuery{Unpushed: drafts.Unpushed, Overwrite: body.Overwrite, ListsUnchosen: body.ListsUnchosen}
+	preview := plans.PreviewQuery{Unpushed: drafts.Unpushed, Overwrite: body.Overwrite, ListsUnchosen: body.ListsUnchosen}
 	preview.Branch = cmp.Or(body.Branch, preview.Branch)
 	preview.Keys, err = parseKeys(body.Paths)
 	if err != nil {
@@ -44,7 +45,7 @@ func (s *Service) FindPositions(
 		if err != nil {
 			return api.PositionsReply{}, err
 		}
-		answer, err := rules.Preview(preview)
+		answer, err := plans.PreviewPush(rules, preview)
 		if err != nil {
 			return api.PositionsReply{}, explainDraftError(current, err)
 		}
@@ -52,7 +53,7 @@ func (s *Service) FindPositions(
 	})
 }
 
-func renderPreview(current *evaluation.Session, query chain.PreviewQuery, preview chain.Preview) (api.PositionsReply, error) {
+func renderPreview(current *evaluation.Session, query plans.PreviewQuery, preview plans.Preview) (api.PositionsReply, error) {
 	reply := api.PositionsReply{Files: make([]api.FilePositions, len(preview.Files))}
 	indexes := make(map[filekey.Key]int, len(query.Keys))
 	for index, file := range preview.Files {
@@ -81,7 +82,7 @@ func renderPreview(current *evaluation.Session, query chain.PreviewQuery, previe
 	return reply, nil
 }
 
-func renderFilePreview(preview chain.FilePreview) api.FilePositions {
+func renderFilePreview(preview plans.FilePreview) api.FilePositions {
 	if preview.IsMergeable {
 		return api.FilePositions{IsMergeable: true}
 	}

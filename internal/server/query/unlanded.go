@@ -8,6 +8,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/lockcheck"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
@@ -100,7 +102,7 @@ func (s *Service) checkCandidates(current *evaluation.Session, candidates map[st
 			continue
 		}
 		file, _ := id.Record().Get(current.View)
-		isLanded, err := rules.ContainsHead(chain.FileID{Scope: id.Scope, Key: id.Key}, current.GetTrunkTip(current.View, scope))
+		isLanded, err := retraction.ContainsHead(rules, chain.FileID{Scope: id.Scope, Key: id.Key}, current.GetTrunkTip(current.View, scope))
 		if err = cmp.Or(err, current.Context.Err()); err != nil {
 			return nil, err
 		}
@@ -177,7 +179,7 @@ func checkTrunkFile(current *evaluation.Session, scopeName, typedPath string) (c
 	if err != nil {
 		return chain.LockCheck{}, err
 	}
-	return rules.CheckFile(chain.LockQuery{Scope: scopeName, Path: path, Tip: current.GetTrunkTip(current.View, scope)})
+	return lockcheck.CheckFile(rules, chain.LockQuery{Scope: scopeName, Path: path, Tip: current.GetTrunkTip(current.View, scope)})
 }
 
 // locateBranches returns the position of the trunk and of each distinct name.

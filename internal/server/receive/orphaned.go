@@ -6,6 +6,7 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/provisional"
 	"causal.example/causal/internal/server/query"
@@ -13,7 +14,7 @@ import (
 
 // orphanedGroup is the edits that one update of a push left on no branch.
 type orphanedGroup struct {
-	chain.OrphanedEdits
+	retraction.OrphanedEdits
 	update chain.BranchPlan
 }
 
@@ -55,8 +56,8 @@ func (s *Service) listOrphanedGroups(
 			if !isRewrite(update) {
 				continue
 			}
-			var found []chain.OrphanedEdits
-			found, isComplete, err = rules.ListOrphanedEdits(update)
+			var found []retraction.OrphanedEdits
+			found, isComplete, err = retraction.ListOrphanedEdits(rules, update)
 			for _, edits := range found {
 				groups = append(groups, orphanedGroup{edits, update})
 			}
@@ -67,7 +68,7 @@ func (s *Service) listOrphanedGroups(
 }
 
 // isWholeBranch reports whether edits has every unlanded head that was ever pushed to a branch of that name, in any scope.
-func (s *Service) isWholeBranch(ctx context.Context, request evaluation.Request, edits chain.OrphanedEdits) (bool, error) {
+func (s *Service) isWholeBranch(ctx context.Context, request evaluation.Request, edits retraction.OrphanedEdits) (bool, error) {
 	heads, _, err := s.Queries.ListUnlandedHeads(ctx, request)
 	heads = slices.DeleteFunc(heads, func(head query.UnlandedHead) bool { return head.Head.Branch != edits.Branch })
 	return err == nil && len(heads) == len(edits.Paths), err

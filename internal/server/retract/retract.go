@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/retraction"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -190,7 +191,7 @@ func (r retractor) evaluateFile(id state.FileID, revision oid.ID) ([]chain.FileU
 	if err != nil {
 		return nil, err
 	}
-	updates, err := rules.EvaluateRetract(chain.Retract{
+	updates, err := retraction.EvaluateRetract(rules, chain.Retract{
 		Scope: id.Scope, Targets: []chain.RetractTarget{{Key: id.Key, Revision: revision}},
 		User: r.Request.Caller.Name, IsAdmin: r.Role == state.RoleAdmin,
 	})
@@ -220,13 +221,13 @@ func (r retractor) evaluateUnlanded(body api.RetractUnlandedRequest, candidates 
 	if err != nil {
 		return nil, nil, err
 	}
-	request := chain.UnlandedRetract{
+	request := retraction.UnlandedRetract{
 		Branch: state.GetBranchName(body.Branch), Author: strings.ToLower(body.Author),
 		User: r.Request.Caller.Name, IsAdmin: r.Role == state.RoleAdmin,
 	}
 	for _, scope := range slices.Sorted(maps.Keys(candidates)) {
 		request.Scope, request.Keys = scope, candidates[scope]
-		scopeUpdates, scopeViolations, err := rules.EvaluateUnlandedRetract(request)
+		scopeUpdates, scopeViolations, err := retraction.EvaluateUnlandedRetract(rules, request)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -279,7 +280,7 @@ func (r retractor) indexReverts(updates []chain.FileUpdate) error {
 	if err != nil {
 		return err
 	}
-	reuses, err := rules.ListRetractedReverts(updates)
+	reuses, err := retraction.ListRetractedReverts(rules, updates)
 	for _, reuse := range reuses {
 		r.Keys.Reuse(reuse.File.Scope, reuse.Commit, reuse.File.Key).Put(r.Txn, reuse.File.Key)
 	}
@@ -303,7 +304,7 @@ func (r retractor) guardAgainstLanding(updates []chain.FileUpdate) error {
 			r.Keys.TrunkLanding(scope.Name).Require(r.Txn)
 		}
 		r.Keys.TrunkChange(scope.Name, update.File.Key).Require(r.Txn)
-		needsTip, err := rules.CanLandUnchanged(update, r.GetTrunkTip(r.View, scope))
+		needsTip, err := retraction.CanLandUnchanged(rules, update, r.GetTrunkTip(r.View, scope))
 		if err != nil {
 			return err
 		}

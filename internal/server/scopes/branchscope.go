@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/linkreport"
@@ -68,24 +69,24 @@ func chooseScopeByHistory(current *evaluation.Session, rules chain.Rules, name, 
 		upstreamScope = cmp.Or(GetPushedScope(current, upstream), current.GetFormerScope(refname.GetBranchRef(upstream)))
 	}
 	if name == "" || name == DetachedName {
-		return rules.ChooseScope("", base, upstreamScope)
+		return pushcheck.ChooseScope(rules, "", base, upstreamScope)
 	}
 	if pushedScope := GetPushedScope(current, name); pushedScope != "" {
 		if name == api.DefaultBranch || matchesPattern(current, current.Reader, name) {
 			return pushedScope, nil // Such a name decides the scope of any branch.
 		}
-		return rules.ChooseScope("", base, upstreamScope)
+		return pushcheck.ChooseScope(rules, "", base, upstreamScope)
 	}
 	// A branch keeps the scope in which it has taken locks, even if a release has since been cut at its fork point.
 	refName := refname.GetBranchRef(name)
 	registered, isRegistered := current.ReadBranchRecord(current.Reader, refName, current.Request.Caller.Name)
 	if isRegistered && registered.Parent == upstream && cmp.Or(current.GetFormerScope(refName), registered.Scope) == registered.Scope {
-		isMatch, err := rules.MatchesRegistration(chain.Branch{Scope: registered.Scope, Base: registered.Base}, base)
+		isMatch, err := pushcheck.MatchesRegistration(rules, chain.Branch{Scope: registered.Scope, Base: registered.Base}, base)
 		if err != nil || isMatch {
 			return registered.Scope, err
 		}
 	}
-	return rules.ChooseScope(name, base, upstreamScope)
+	return pushcheck.ChooseScope(rules, name, base, upstreamScope)
 }
 
 // explainScopeChoice renders an error of ChooseScope for the unpushed branch name.

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/storage/state"
 )
@@ -57,7 +58,7 @@ func (s *Service) SetPatterns(ctx context.Context, request evaluation.Request, b
 		if _, err := path.Match(pattern.Pattern, ""); err != nil || pattern.Pattern == "" {
 			return api.ScopeList{}, api.Refusef(api.CodeInvalid, "Pattern %q is not a glob such as release/*.", pattern.Pattern)
 		}
-		if err := chain.ValidateScopeName(cmp.Or(pattern.Scope, chain.DefaultScope)); err != nil {
+		if err := pushcheck.ValidateScopeName(cmp.Or(pattern.Scope, chain.DefaultScope)); err != nil {
 			return api.ScopeList{}, api.Refusef(api.CodeInvalid, "Pattern %q has an invalid scope: %v.", pattern.Pattern, err)
 		}
 	}

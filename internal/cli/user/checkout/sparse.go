@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
@@ -35,11 +35,11 @@ func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, write treeW
 	for _, entry := range cone.ListEntriesOutside(write.index) {
 		if _, isUpdated := write.states[entry.Path]; !isUpdated && repo.IsOnDisk(entry.Path) {
 			owner := filekey.GetGroupPath(entry.Path)
-			isKept[entry.Path], hasKeptSidecar[owner] = true, hasKeptSidecar[owner] || chain.CanHaveGUID(entry.Path)
+			isKept[entry.Path], hasKeptSidecar[owner] = true, hasKeptSidecar[owner] || plans.CanHaveGUID(entry.Path)
 		}
 	}
 	for _, file := range files {
-		isPartner := hasKeptSidecar[file.Path] || chain.CanHaveGUID(file.Path) && isKept[filekey.GetGroupPath(file.Path)]
+		isPartner := hasKeptSidecar[file.Path] || plans.CanHaveGUID(file.Path) && isKept[filekey.GetGroupPath(file.Path)]
 		isOmitted[file.Path] = !cone.HasFile(file.Path) && (!isPartner || !file.Mode.IsRegular() || !repo.IsOnDisk(file.Path))
 	}
 	return isOmitted, err

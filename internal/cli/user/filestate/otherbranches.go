@@ -7,8 +7,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
@@ -76,7 +76,7 @@ func (c *Checker) FindBranchesWithEdits(
 	}
 	branches := map[filekey.Key]string{}
 	for _, branch := range slices.Sorted(maps.Keys(tips)) {
-		if tips[branch] == c.repo.Head || chain.IsRescueBranch(branch) {
+		if tips[branch] == c.repo.Head || pushcheck.IsRescueBranch(branch) {
 			continue
 		}
 		edits, err := c.listEditsOfBranch(ctx, c.repo.Head, branch, tips[branch], locks)

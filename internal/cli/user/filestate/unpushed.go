@@ -8,8 +8,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
@@ -77,7 +77,7 @@ func (c *Checker) addBranchEdits(
 	}
 	// On an unrelated branch, an edit that has landed or has been superseded does not count.
 	canLand := map[string]bool{}
-	if branch != c.repo.Branch && !recentTip.IsZero() && !c.repo.BaseRevision.IsZero() && !chain.IsRescueBranch(branch) {
+	if branch != c.repo.Branch && !recentTip.IsZero() && !c.repo.BaseRevision.IsZero() && !pushcheck.IsRescueBranch(branch) {
 		branchEdits, err := c.listEditsOfBranch(ctx, c.repo.BaseRevision, branch, recentTip, locks)
 		if err != nil {
 			return err

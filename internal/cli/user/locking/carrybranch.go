@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
@@ -137,7 +138,7 @@ func (r branchReader) indexTargets(ctx context.Context, revision oid.ID, paths [
 		if err != nil {
 			return nil, err
 		}
-		files = slices.DeleteFunc(files, func(sidecar trees.File) bool { return !chain.CanHaveGUID(sidecar.Path) })
+		files = slices.DeleteFunc(files, func(sidecar trees.File) bool { return !plans.CanHaveGUID(sidecar.Path) })
 		if reference.CanEmbedUID(path) {
 			file, err := r.repo.Trees.LookUpFile(revision, path)
 			if err != nil {

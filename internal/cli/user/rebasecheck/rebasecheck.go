@@ -9,8 +9,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -130,7 +130,7 @@ func FindRebaseRemedy(ctx context.Context, repo *gitrepo.Repository, store *loca
 	if isMerged, err := repo.Ancestry.IsAncestor(onto, originalHead); err != nil || isMerged {
 		return pushed, command, err
 	}
-	source, err := repo.FindBranchOf(ctx, onto, chain.RescuePrefix, chain.ReservedRescuePrefix)
+	source, err := repo.FindBranchOf(ctx, onto, pushcheck.RescuePrefix, pushcheck.ReservedRescuePrefix)
 	if source != "" {
 		command = command.Then(advice.Run("git causal merge", source))
 	}

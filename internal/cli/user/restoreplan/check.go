@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -140,7 +140,7 @@ func (r VersionReader) listForeignDestinations(ctx context.Context, asset restor
 	}
 	list, _, err := r.Sources.server.ListScopes(ctx)
 	scopes := slices.DeleteFunc(list.Scopes, func(scope api.Scope) bool {
-		return scope.Name == r.Scope || scope.Archived || chain.IsRescueBranch(scope.Trunk)
+		return scope.Name == r.Scope || scope.Archived || pushcheck.IsRescueBranch(scope.Trunk)
 	})
 	if err != nil || len(scopes) == 0 {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
@@ -140,7 +141,7 @@ func (d *DraftChange) addEvidence(readContent func(maxSize int64) []byte) {
 	switch {
 	case evidence.CanBeRedirector(d.Path):
 		d.RedirectorTarget, _ = evidence.ParseRedirector(readContent(evidence.MaxRedirectorSize))
-	case chain.CanHaveGUID(d.Path):
+	case plans.CanHaveGUID(d.Path):
 		d.GUID, _ = evidence.ParseGUID(readContent(chain.MaxSidecarSize))
 	}
 }

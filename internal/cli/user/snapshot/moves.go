@@ -7,6 +7,8 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/moves"
+	"causal.example/causal/internal/chain/plans"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
@@ -47,7 +49,7 @@ func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
 
 // ReadGUID returns the GUID in a committed sidecar, or "" if it has none or cannot be read.
 func ReadGUID(ctx context.Context, repo *gitrepo.Repository, sidecar trees.File) string {
-	if sidecar.IsAbsent() || !chain.CanHaveGUID(sidecar.Path) {
+	if sidecar.IsAbsent() || !plans.CanHaveGUID(sidecar.Path) {
 		return ""
 	}
 	guid, _ := localEvidence{ctx: ctx, repo: repo}.ReadGUID(sidecar.ID)
@@ -95,8 +97,8 @@ func mapMovedPaths(
 	for index, difference := range differences {
 		changes[index] = toChange(difference)
 	}
-	moves, err := chain.DetectMoves(changes, nil, localEvidence{ctx: ctx, repo: repo})
-	for _, move := range moves {
+	detectedMoves, err := moves.DetectMoves(changes, nil, localEvidence{ctx: ctx, repo: repo})
+	for _, move := range detectedMoves {
 		for _, member := range move {
 			key := filekey.FromPath(changes[member.Index].Path)
 			if !isSelected(key) || paths[key] != nil {
@@ -224,16 +226,16 @@ func detectMoves(
 			sidecars[owner] = append(sidecars[owner], path)
 		}
 	}
-	detected, err := chain.DetectMoves(changes, otherChanges, localEvidence{ctx, repo, pathsOnDisk})
-	moves := make(Moves, len(detected))
+	detected, err := moves.DetectMoves(changes, otherChanges, localEvidence{ctx, repo, pathsOnDisk})
+	detectedMoves := make(Moves, len(detected))
 	for index, members := range detected {
 		var movedSidecars []string
 		for _, member := range members {
 			path := changes[member.Index].Path
-			moves[index] = append(moves[index], path)
+			detectedMoves[index] = append(detectedMoves[index], path)
 			movedSidecars = append(movedSidecars, sidecars[filekey.FromPath(path)]...)
 		}
-		moves[index] = append(moves[index], movedSidecars...)
+		detectedMoves[index] = append(detectedMoves[index], movedSidecars...)
 	}
-	return moves, err
+	return detectedMoves, err
 }

@@ -6,7 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -238,7 +238,7 @@ func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths [
 	if err != nil {
 		return err
 	}
-	source, err := repo.FindBranchOf(ctx, repo.GetMergeHead(), chain.RescuePrefix, chain.ReservedRescuePrefix)
+	source, err := repo.FindBranchOf(ctx, repo.GetMergeHead(), pushcheck.RescuePrefix, pushcheck.ReservedRescuePrefix)
 	if err != nil {
 		return err
 	}

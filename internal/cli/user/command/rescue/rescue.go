@@ -12,7 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/pushcheck"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -274,7 +274,7 @@ func (r *rescuer) rescueByRewriting(
 		result.NextCommand = advice.Run("git causal merge")
 	}
 	for _, source := range rebuilt.SquashedSources {
-		name, err := r.repo.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)
+		name, err := r.repo.FindBranchOf(ctx, source, pushcheck.RescuePrefix, pushcheck.ReservedRescuePrefix)
 		if err != nil {
 			return err
 		}
@@ -366,7 +366,7 @@ func (r *rescuer) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 	date := commit.Committer.Time.Format(time.DateOnly)
 	var branch string
 	var request gittransfer.PushRequest
-	for _, prefix := range chain.ListRescuePrefixes(r.server.Credentials.GetAccountName()) {
+	for _, prefix := range pushcheck.ListRescuePrefixes(r.server.Credentials.GetAccountName()) {
 		branch = fmt.Sprintf("%s%s-%.8s", prefix, date, saved)
 		request = gittransfer.PushRequest{
 			Commit:  saved,
