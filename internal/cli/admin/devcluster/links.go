@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/testing/netem"
 )
 
-func getReplicaName(index int) string { return string(rune('a' + index)) }
+// getReplicaName returns a to z, and then aa, ab and so on.
+func getReplicaName(index int) string {
+	const letterCount = 26
+	return strings.Repeat("a", index/letterCount) + string(rune('a'+index%letterCount))
+}
 
 // GetLink returns the link that carries bytes from one replica to another, or
 // nil if that pair has no proxy.
@@ -39,11 +44,11 @@ func (c *Cluster) Heal() { c.Partition() }
 // createLinks fills c.links for a cluster that starts with replicaCount replicas.
 func (c *Cluster) createLinks(replicaCount int) error {
 	c.links = make(map[[2]string]*netem.Link)
-	if (c.options.ProxyAllLinks || len(c.options.RoundTrips) > 0) && replicaCount > MaxProxiedReplicaCount {
-		return fmt.Errorf("link delays and cuts support at most %d replicas, not %d", MaxProxiedReplicaCount, replicaCount)
+	if c.options.ProxyAllLinks && replicaCount > MaxProxiedReplicaCount {
+		return fmt.Errorf("link cuts support at most %d replicas, not %d", MaxProxiedReplicaCount, replicaCount)
 	}
 	var names []string
-	for index := range replicaCount {
+	for index := range min(replicaCount, MaxProxiedReplicaCount) {
 		names = append(names, getReplicaName(index))
 	}
 	for from := range MaxProxiedReplicaCount {
@@ -55,7 +60,7 @@ func (c *Cluster) createLinks(replicaCount int) error {
 	}
 	for _, roundTrip := range c.options.RoundTrips {
 		if !slices.Contains(names, roundTrip.First) || !slices.Contains(names, roundTrip.Second) {
-			return fmt.Errorf("round trip %s-%s names an unknown replica; the replicas are %v", roundTrip.First, roundTrip.Second, names)
+			return fmt.Errorf("round trip %s-%s names an unknown replica, or one without a proxy; choose among %v", roundTrip.First, roundTrip.Second, names)
 		}
 		for _, pair := range [][2]string{{roundTrip.First, roundTrip.Second}, {roundTrip.Second, roundTrip.First}} {
 			c.links[pair] = new(netem.Link)

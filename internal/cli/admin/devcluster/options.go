@@ -18,8 +18,10 @@ const (
 	// DefaultCacheSize is the capacity of a cache replica whose Options name none.
 	DefaultCacheSize = 1 << 30
 	// MaxReplicaCount is the limit on replicas of all roles together.
-	MaxReplicaCount = 9
-	// MaxProxiedReplicaCount is the same limit when links have proxies.
+	MaxReplicaCount = 36
+	// MaxVoterCount keeps all voters on 127.0.0.1.
+	MaxVoterCount = replicasPerHost
+	// MaxProxiedReplicaCount is the number of leading replicas whose links can have proxies.
 	MaxProxiedReplicaCount = 6
 	// MaxRoundTrip is the limit on a link's round-trip time.
 	MaxRoundTrip = 10 * time.Second
@@ -117,8 +119,8 @@ func (o Options) resolveCounts(saved *savedCluster) (roleCounts, error) {
 		return counts, fmt.Errorf("%s holds a cluster of %s: use those counts, or another directory", o.Directory, defaults)
 	}
 	lowest, highest := min(counts.CacheCount, counts.ReaderCount), max(counts.VoterCount, counts.CacheCount, counts.ReaderCount, counts.getTotal())
-	if counts.VoterCount < 1 || lowest < 0 || highest > MaxReplicaCount {
-		return counts, fmt.Errorf("%s: a local cluster has 1 to %d replicas", counts, MaxReplicaCount)
+	if counts.VoterCount < 1 || lowest < 0 || highest > MaxReplicaCount || counts.VoterCount > MaxVoterCount {
+		return counts, fmt.Errorf("%s: a local cluster has 1 to %d replicas that vote, and at most %d in all", counts, MaxVoterCount, MaxReplicaCount)
 	}
 	return counts, nil
 }

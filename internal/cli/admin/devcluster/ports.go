@@ -14,14 +14,18 @@ import (
 // PortCount is the size of a cluster's port range.
 const PortCount = 50
 
-// Offsets into the port range. The replica with index i adds i to the first two.
+// replicasPerHost replicas share one loopback address. Each further group has the same ports on the next address,
+// since PortCount is under two ports for each of MaxReplicaCount. On macOS, only 127.0.0.1 exists by default.
+const replicasPerHost = 9
+
+// Offsets into the port range. A replica adds its index among those of its address to the first two.
 const (
 	httpPortOffset  = 0
 	peerPortOffset  = 10
 	proxyPortOffset = 20
 	// guardPortOffset is bound for as long as the range is reserved, so that no
 	// other cluster takes the ports of a replica that is down.
-	guardPortOffset = MaxReplicaCount
+	guardPortOffset = replicasPerHost
 )
 
 // Free ranges are sought below the ephemeral ports, where no outgoing connection
@@ -36,11 +40,19 @@ type PortRange int
 
 func (r PortRange) getAddress(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(r)+offset) }
 
+func (r PortRange) getReplicaAddress(offset, index int) string {
+	return fmt.Sprintf("127.0.0.%d:%d", 1+index/replicasPerHost, int(r)+offset+index%replicasPerHost)
+}
+
 // GetHTTPAddress returns the client address of the replica with this index.
-func (r PortRange) GetHTTPAddress(index int) string { return r.getAddress(httpPortOffset + index) }
+func (r PortRange) GetHTTPAddress(index int) string {
+	return r.getReplicaAddress(httpPortOffset, index)
+}
 
 // GetPeerAddress returns the peer address of the replica with this index.
-func (r PortRange) GetPeerAddress(index int) string { return r.getAddress(peerPortOffset + index) }
+func (r PortRange) GetPeerAddress(index int) string {
+	return r.getReplicaAddress(peerPortOffset, index)
+}
 
 // getProxyAddress returns where replica from dials replica to.
 func (r PortRange) getProxyAddress(from, to int) string {

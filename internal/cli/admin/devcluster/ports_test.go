@@ -3,7 +3,9 @@ package devcluster
 import (
 	"context"
 	"net"
+	"net/netip"
 	"os/exec"
+	"slices"
 	"sync"
 	"testing"
 
@@ -31,5 +33,23 @@ func TestReservedPortsCanBeBoundWhileOtherProgramsStart(t *testing.T) {
 		listener, err := net.Listen("tcp", ports.getAddress(PortCount-1))
 		require.NoError(t, err)
 		listener.Close()
+	}
+}
+
+func TestEveryReplicaHasItsOwnNameAndAddressesWithinThePortRange(t *testing.T) {
+	const ports PortRange = 7400
+	values := []string{ports.getAddress(guardPortOffset)}
+	for index := range MaxReplicaCount {
+		values = append(values, getReplicaName(index))
+		for _, address := range []string{ports.GetHTTPAddress(index), ports.GetPeerAddress(index)} {
+			parsed := netip.MustParseAddrPort(address)
+			if offset := int(parsed.Port()) - int(ports); !parsed.Addr().IsLoopback() || offset < 0 || offset >= proxyPortOffset {
+				t.Errorf("replica %d has the address %s; expected a loopback port from %d that is no proxy's", index, address, ports)
+			}
+			values = append(values, address)
+		}
+	}
+	if slices.Sort(values); len(slices.Compact(slices.Clone(values))) != len(values) {
+		t.Errorf("a name or address repeats in %v", values)
 	}
 }
