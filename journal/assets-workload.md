@@ -1,0 +1,67 @@
+# The workload `assets`
+
+## Problem
+
+Deltas, compression, cache replicas and the single fetch had tests, but no workload with real clients, uneven sizes and background load.
+`docs/benchmarks.md` describes the result.
+
+## Decisions
+
+| Question | Chosen | Why not the alternative |
+|---|---|---|
+| Open or closed loop | A fixed list of edits, one at a time in each team | Two releases then move the same bytes. `lock --sync` pulls the branch, so concurrent edits in one directory would mix their bytes |
+| When the baselines run | In their own periods of `crunch`, on regenerated content | Between the edits, their synced copies would count toward the grant p99. This also gives a grant p99 without assets in the cluster |
+| WAN bytes by kind and size | Single edits without load, afterwards | A link's counter cannot attribute bytes. Git and Raft traffic, roughly 100 KB an edit, inflates the share of small files |
+| Peak memory | GNU `time` | After `exec`, Linux keeps the parent's peak in the child's `rusage`, and the driver is large |
+| The build machine | `git pull`, with stock Git LFS | That is what the guide tells it to run. So it gets no deltas |
+| 36 replicas in 50 ports | The same ports on 127.0.0.2 to 127.0.0.4 | Two ports each would need 72 |
+
+## Bytes and memory
+
+Scale `small`: 36 edits of 18 files of 1 to 48 MiB, and 500 small objects. Two runs of each version with seeds 1 and 2, and links as proxies; the table has seed 2.
+The load was 140 to 800 on 32 shared cores, so no time from these runs is a result. "Now" is 674e82d3.
+
+```sh
+causal-bench assets --cores 0 --seed 2 --gitea GITEA
+causal-bench assets --cores 0 --seed 2 --causald EB6FD39C/causald --git-causal EB6FD39C/git-causal
+```
+
+Bytes are in percent of the files' size. Client figures are for `submit` / `lock --sync`.
+
+| Files | Client bytes: eb6fd39c | now | WAN: eb6fd39c | now | MiB: eb6fd39c | now |
+|---|---|---|---|---|---|---|
+| Compressible, under 4 MiB | 100 / 101 | 22 / 23 | 227 | 62 | 18 / 19 | 34 / 27 |
+| under 32 MiB | 100 / 100 | 22 / 22 | 215 | 49 | 19 / 22 | 44 / 28 |
+| 48 MiB | 100 / 100 | 67 / 67 | 212 | 135 | 19 / 52 | 44 / 29 |
+| on 100 Mbit/s | 100 / 102 | 22 / 25 | | | 17 / 18 | 42 / 28 |
+| Patched, under 4 MiB | 101 / 103 | 4.0 / 4.9 | 17 | 13 | 17 / 18 | 29 / 28 |
+| under 32 MiB | 100 / 100 | 1.1 / 1.3 | 4.9 | 3.8 | 21 / 19 | 39 / 33 |
+| 48 MiB | 100 / 100 | 1.0 / 1.0 | 3.4 | 2.4 | 20 / 52 | 38 / 31 |
+| on 100 Mbit/s | 100 / 100 | 1.0 / 1.1 | | | 18 / 52 | 40 / 32 |
+| Replaced, under 4 MiB | 101 / 102 | 101 / 103 | 229 | 226 | 21 / 18 | 36 / 27 |
+| under 32 MiB | 100 / 100 | 100 / 100 | 214 | 214 | 17 / 19 | 47 / 28 |
+| 48 MiB | 100 / 100 | 100 / 100 | 319 | 212 | 20 / 52 | 47 / 28 |
+| on 100 Mbit/s | 100 / 100 | 100 / 100 | | | 19 / 19 | 47 / 26 |
+
+- The WAN carried 651 and 661 MiB for eb6fd39c, and 483 and 490 MiB now, with `crunch`. In the other run of eb6fd39c, the 319 was 211.
+- No download had a wrong hash. That includes a run with one cache replica, where the WAN carried 318% of a replaced 48 MiB file to three peers.
+- `git pull`, the file server and Gitea moved 100 to 106%. Gitea's pull of 48 MiB took 52 MiB, as that of eb6fd39c does.
+- `submit` now takes about twice the memory for these sizes. Neither it nor `lock --sync` needs more for 48 MiB than for files under 32 MiB.
+- The 67% and the 135% fit the rule that stops compressing on a fast link, since the proxies have no bandwidth limit.
+- Patched files under 4 MiB miss the target of 2%: 1.7 / 2.9 with seed 1. The bytes include Git and lock traffic.
+- The run with seed 2 of the new version is void, because its file server's period met the load of 800.
+
+## What failed
+
+The first run of eb6fd39c had 218 wrong answers. All were the driver's: `crunch` sent the push option `land`, which that release refuses.
+The driver now omits the option once a server calls it unknown.
+
+## Not yet run: scale `studio`
+
+```sh
+causal-bench assets --scale studio --packet-links bbr --loss 0.1 --gitea GITEA
+causal-bench assets --scale studio --packet-links bbr --loss 0.1 --causald EB6FD39C/causald --git-causal EB6FD39C/git-causal
+```
+
+By arithmetic, each needs about 200 GB in `TMPDIR`: one version of all files is 9 GiB, which three replicas keep twice and each team's three clones twice, and the small objects take 18 GB.
+`--asset-files 8 --large-asset-bytes 134217728 --small-objects 100000` should fit in 20 GB beside the repository, but is not the workload of the targets.
