@@ -1,7 +1,5 @@
 package api
 
-import "causal.example/causal/internal/git/oid"
-
 // VerifyRequest is the body of POST /api/v1/verify.
 type VerifyRequest struct {
 	// IsQuick checks that objects are present without reading them.
@@ -61,8 +59,8 @@ type ReplicaCollection struct {
 }
 
 // PackRequest is the body of POST /api/v1/repos/{repo}/backup/pack. The reply is
-// a thin Git pack of what Wants reach and Haves do not.
+// a thin Git pack of what Wants reach and Haves do not. Both have hexadecimal object ids.
 type PackRequest struct {
-	Wants []oid.ID `json:"wants"`
-	Haves []oid.ID `json:"haves,omitempty"`
+	Wants []string `json:"wants"`
+	Haves []string `json:"haves,omitempty"`
 }

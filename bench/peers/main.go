@@ -23,13 +23,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/repogen"
 	"causal.example/causal/internal/testing/bench/report"
 	"causal.example/causal/internal/testing/bench/subprocess"
-	"causal.example/causal/internal/testing/netem"
 )
 
 // options holds the flags.

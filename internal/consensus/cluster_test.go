@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/peer/peertest"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

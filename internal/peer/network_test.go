@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/peer/peertest"
 	"causal.example/causal/internal/peer/wan"
-	"causal.example/causal/internal/testing/netem"
 )
 
 func handleGreeting(network *peer.Network) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 )
 
 func TestSmallEditOfALargeAssetIsSentAndFetchedAsADelta(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 )
 
 func TestUnlockKeepsTheLockOfAStashedEdit(t *testing.T) {

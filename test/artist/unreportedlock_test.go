@@ -14,7 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

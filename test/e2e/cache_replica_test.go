@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/config"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

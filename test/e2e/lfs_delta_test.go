@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/storage/blobstore/s3test"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

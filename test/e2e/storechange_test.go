@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/storage/blobstore/s3test"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

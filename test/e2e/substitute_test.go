@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

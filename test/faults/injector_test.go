@@ -12,10 +12,10 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/faults/history"
 	"causal.example/causal/internal/testing/faults/workload"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

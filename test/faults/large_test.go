@@ -15,7 +15,7 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/admin/backup"
 	"causal.example/causal/internal/cli/admin/devcluster"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 	"causal.example/causal/internal/timing"
 )
@@ -41,7 +41,7 @@ type stagedRound struct {
 
 func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ReaderCount: 1, ProxyAllLinks: true, Router: router})
+	cluster := testcluster.Start(t, testcluster.Options{ReaderCount: 1, ProxyAllLinks: true, Router: getRouter()})
 	round := &stagedRound{t: t, cluster: cluster, repository: cluster.NewRepository()}
 	round.repository.Seed(nil)
 	backupDirectory, snapshot := t.TempDir(), ""
@@ -215,7 +215,7 @@ func requireNoProblems(t *testing.T, cluster *testcluster.Cluster) {
 func TestPushOfBulkUploadsThatWereLostIsRefusedUntilTheyAreSentAgain(t *testing.T) {
 	t.Parallel()
 	const fileCount = 60
-	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true, Router: router})
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true, Router: getRouter()})
 	repository := cluster.NewRepository()
 	repository.Seed(nil)
 	alice := repository.Clone("alice", "a")

@@ -15,12 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/storage/blobstore/s3test"
 	"causal.example/causal/internal/testing/faults"
 	"causal.example/causal/internal/testing/faults/checker"
 	"causal.example/causal/internal/testing/faults/workload"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -32,17 +33,25 @@ var (
 	keepFlag     = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
 )
 
-var linkOptions netem.Options
+var linkOptions netrouter.Options
 
 // router is nil without -packet-links.
-var router *netem.Router
+var router *netrouter.Router
+
+// getRouter returns a nil interface if router is nil.
+func getRouter() devcluster.Router {
+	if router == nil {
+		return nil
+	}
+	return router
+}
 
 func TestMain(m *testing.M) {
 	linkOptions.AddFlags(flag.CommandLine)
 	flag.Parse()
 	err := linkOptions.Prepare()
 	if err == nil && linkOptions.CongestionControl != "" {
-		router, err = netem.StartRouter()
+		router, err = netrouter.StartRouter()
 	}
 	if err != nil {
 		log.Fatal(err)
@@ -67,7 +76,7 @@ func runFaultsOn(t *testing.T, clusterOptions testcluster.Options, options fault
 	}
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
 	require.NoError(t, err)
-	clusterOptions.Directory, clusterOptions.ProxyAllLinks, clusterOptions.RoundTrips, clusterOptions.Router = directory, true, roundTrips, router
+	clusterOptions.Directory, clusterOptions.ProxyAllLinks, clusterOptions.RoundTrips, clusterOptions.Router = directory, true, roundTrips, getRouter()
 	disks := testcluster.DiskFaults{Directory: t.TempDir()}
 	clusterOptions.GetEnvironment = disks.GetEnvironment
 	if *s3Flag {

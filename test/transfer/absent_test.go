@@ -18,7 +18,7 @@ import (
 
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/admin/devcluster"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

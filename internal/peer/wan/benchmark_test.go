@@ -13,19 +13,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer/wan"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 var packetLinksFlag = flag.String("packet-links", "", "emulate the links at packet level, with this TCP congestion control")
 
 // router is nil without -packet-links.
-var router *netem.Router
+var router *netrouter.Router
 
 func TestMain(m *testing.M) {
 	flag.Parse()
 	var err error
-	if router, err = netem.StartRouterInNamespace(*packetLinksFlag); err != nil {
+	if router, err = netrouter.StartRouterInNamespace(*packetLinksFlag); err != nil {
 		log.Fatal(err)
 	}
 	os.Exit(m.Run())

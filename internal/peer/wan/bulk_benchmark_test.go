@@ -10,8 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer/wan"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 const megabit = 125_000
@@ -116,7 +117,7 @@ func BenchmarkBulk(b *testing.B) {
 
 func reportBulk(b *testing.B, link *testLink, flowCount int, design bulkDesign) {
 	const uploadBytes, duration, echoInterval = 24 << 20, 12 * time.Second, 2 * time.Millisecond
-	var flows []*netem.Flow
+	var flows []*netrouter.Flow
 	for range flowCount {
 		flow, err := router.StartFlow(&link.forward, &link.backward)
 		require.NoError(b, err)

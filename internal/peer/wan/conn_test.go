@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer/wan"
-	"causal.example/causal/internal/testing/netem"
 )
 
 const testTimeout = time.Minute

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer/wan"
-	"causal.example/causal/internal/testing/netem"
 )
 
 func TestOneSlowEchoDoesNotMakeALinkLong(t *testing.T) {

@@ -16,7 +16,7 @@ const (
 func (s *Service) runExpiry(interval time.Duration, description string, drop func(context.Context, uint64) error) {
 	var previousSequence uint64
 	var previousTime time.Time
-	s.Background.RunDeferrableTask(interval, description, func() error {
+	s.Background.RunDeferrableTask(interval, description, s.GetStatus, func() error {
 		// The tick after a late one comes early.
 		if time.Since(previousTime) < interval/2 {
 			return nil
@@ -26,6 +26,6 @@ func (s *Service) runExpiry(interval time.Duration, description string, drop fun
 		if status := s.GetStatus(); status.Leader != status.Name {
 			return nil
 		}
-		return drop(s.Background.Context, expiredSequence)
+		return drop(s.Background.GetContext(), expiredSequence)
 	})
 }

@@ -33,7 +33,7 @@ func (t *periodTimer) isExpired(period uint64, uptime time.Duration) bool {
 func (s *Service) runOutcomeExpiry() {
 	var timer periodTimer
 	startTime := time.Now()
-	s.Background.RunDeferrableTask(outcomeExpiryInterval, "expire request outcomes", func() error {
+	s.Background.RunDeferrableTask(outcomeExpiryInterval, "expire request outcomes", s.GetStatus, func() error {
 		status := s.GetStatus()
 		expire := func(txn *state.Txn) error {
 			if timer.isExpired(txn.GetOutcomePeriod(), time.Since(startTime)) && status.Leader == status.Name {
@@ -45,7 +45,7 @@ func (s *Service) runOutcomeExpiry() {
 			_, err := s.Database.Evaluate(expire)
 			return err
 		}
-		_, err := s.Database.Update(s.Background.Context, expire)
+		_, err := s.Database.Update(s.Background.GetContext(), expire)
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -49,7 +50,12 @@ func (h *Handler) recordBackup(*exchange, struct{}) (struct{}, error) {
 
 // writeBackupPack leaves out the wants that no replica supplies, so that one lost tip does not block the others.
 func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error {
-	err := h.config.Objects.Git.EnsureObjects(call.ctx, call.repository, request.Wants...)
+	wants, wantsErr := oid.ParseEach(request.Wants)
+	haves, havesErr := oid.ParseEach(request.Haves)
+	if err := cmp.Or(wantsErr, havesErr); err != nil {
+		return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %s.", err.Error())
+	}
+	err := h.config.Objects.Git.EnsureObjects(call.ctx, call.repository, wants...)
 	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, peerset.ErrUnavailable) {
 		return err
 	}
@@ -58,6 +64,6 @@ func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error
 		return err
 	}
 	call.setContentType("application/x-git-packed-objects")
-	wants := slices.DeleteFunc(request.Wants, func(want oid.ID) bool { return !repository.HasObject(want) })
-	return repository.WritePack(call.ctx, wants, request.Haves, call)
+	wants = slices.DeleteFunc(wants, func(want oid.ID) bool { return !repository.HasObject(want) })
+	return repository.WritePack(call.ctx, wants, haves, call)
 }

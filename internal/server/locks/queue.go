@@ -85,7 +85,7 @@ func (s *Service) WaitInQueue(ctx context.Context, request evaluation.Request, b
 	}
 	reply, err := s.waitForTurn(ctx, request, files)
 	if ctx.Err() != nil {
-		err = s.Evaluator.Update(s.Background.Context, request, state.RoleWrite, func(current *evaluation.Session) error {
+		err = s.Evaluator.Update(s.Background.GetContext(), request, state.RoleWrite, func(current *evaluation.Session) error {
 			shortenLease(current, files, pollID)
 			return nil
 		})

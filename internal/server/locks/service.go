@@ -9,9 +9,9 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/objectsync"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/quota"
 	"causal.example/causal/internal/server/withdrawal"
 	"causal.example/causal/internal/storage/state"
@@ -24,7 +24,7 @@ type Service struct {
 	Objects      *objectsync.Service
 	Withdrawals  *withdrawal.Service
 	Reservations *quota.Reservations
-	Background   *periodic.Runner
+	Background   *background.Runner
 	Network      *peer.Network
 	Budget       *budget.Budget
 	GetStatus    func() consensus.Status
@@ -38,6 +38,6 @@ type Service struct {
 
 // Start serves the peers' calls, and wakes the waiters until s.Background stops.
 func (s *Service) Start() {
-	context.AfterFunc(s.Background.Context, s.Database.Subscribe(s.watchers.notify))
+	context.AfterFunc(s.Background.GetContext(), s.Database.Subscribe(s.watchers.notify))
 	peer.HandleCall(s.Network, contentionPath, s.handleContentionCall)
 }

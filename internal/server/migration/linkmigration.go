@@ -43,7 +43,7 @@ func (s *Service) runLinkMigration() {
 		if err != nil {
 			select {
 			case <-time.After(evaluation.MigrationTimeout):
-			case <-s.Background.Context.Done():
+			case <-s.Background.GetContext().Done():
 			}
 		}
 		return err
@@ -73,7 +73,7 @@ type storedStep struct {
 
 func (m *linkMigration) migrateRepository() error {
 	var scopes []state.Scope
-	err := m.Database.ReadCurrent(m.Background.Context, func(view *state.View) error {
+	err := m.Database.ReadCurrent(m.Background.GetContext(), func(view *state.View) error {
 		scopes = slices.Collect(m.request.GetKeys().Scopes().Scan(view))
 		return nil
 	})
@@ -93,7 +93,7 @@ func (m *linkMigration) recordMoves() error {
 	var scopeNames []string
 	var lastEdit uint64
 	steps := map[storedStep][]chain.LinkID{}
-	err := m.Database.ReadCurrent(m.Background.Context, func(view *state.View) error {
+	err := m.Database.ReadCurrent(m.Background.GetContext(), func(view *state.View) error {
 		lastEdit = keys.LastEdit().GetVersion(view)
 		for scope := range keys.Scopes().Scan(view) {
 			if !scope.RecordsMoves {
@@ -114,7 +114,7 @@ func (m *linkMigration) recordMoves() error {
 	if err := m.storePending(0); err != nil {
 		return err
 	}
-	_, err = m.Database.Update(m.Background.Context, func(txn *state.Txn) error {
+	_, err = m.Database.Update(m.Background.GetContext(), func(txn *state.Txn) error {
 		// A replica of the earlier release may have had one last push in flight.
 		if keys.LastEdit().GetVersion(txn) != lastEdit {
 			return errors.New("a push appended links during the migration")
@@ -151,7 +151,7 @@ func (m *linkMigration) recordStep(scope string, ids []chain.LinkID) error {
 	if len(ids) < 2 {
 		return nil
 	}
-	err := m.Evaluator.ReadWithNeeds(m.Background.Context, m.request, func(current *evaluation.Session) error {
+	err := m.Evaluator.ReadWithNeeds(m.Background.GetContext(), m.request, func(current *evaluation.Session) error {
 		current.MayReadLinks = true
 		rules, _, err := current.OpenRules(nil)
 		if err != nil {
@@ -178,7 +178,7 @@ func (m *linkMigration) storePending(keptCount int) error {
 		return nil
 	}
 	for batch := range slices.Chunk(m.pending, migrationBatchSize) {
-		_, err := m.Database.Update(m.Background.Context, func(txn *state.Txn) error {
+		_, err := m.Database.Update(m.Background.GetContext(), func(txn *state.Txn) error {
 			for _, moved := range batch {
 				moved.writeMove(txn)
 			}

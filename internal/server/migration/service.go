@@ -5,8 +5,8 @@ import (
 	"log/slog"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -14,10 +14,10 @@ import (
 type Service struct {
 	Database   *state.Database
 	Evaluator  *evaluation.Evaluator
-	Background *periodic.Runner
+	Background *background.Runner
 	GetStatus  func() consensus.Status
 	Logger     *slog.Logger
 }
 
 // Start runs the migration in s.Background.
-func (s *Service) Start() { s.Background.Go(s.runLinkMigration) }
+func (s *Service) Start() { s.Background.Spawn(s.runLinkMigration) }

@@ -28,7 +28,7 @@ var errScopeIsMigrated = errors.New("another leader has migrated the scope")
 func (m *linkMigration) groupSidecars(scope string) error {
 	var editedKeys []filekey.Key
 	var heldSidecars []*state.VersionedFile
-	err := m.Database.ReadCurrent(m.Background.Context, func(view *state.View) error {
+	err := m.Database.ReadCurrent(m.Background.GetContext(), func(view *state.View) error {
 		for id := range view.ScanEditedFiles(m.request.Repository, 0) {
 			if id.Scope == scope {
 				editedKeys = append(editedKeys, id.Key)
@@ -66,9 +66,9 @@ func (m *linkMigration) groupSidecars(scope string) error {
 func (m *linkMigration) updateScope(scope string, evaluate func(*evaluation.Session) error) error {
 	request := m.request
 	request.Caller.Name = migrationActor
-	return m.Evaluator.SupplyNeeds(m.Background.Context, &request, func() error {
-		_, err := m.Database.Update(m.Background.Context, func(txn *state.Txn) error {
-			current := m.Evaluator.NewWriteSession(m.Background.Context, request, txn)
+	return m.Evaluator.SupplyNeeds(m.Background.GetContext(), &request, func() error {
+		_, err := m.Database.Update(m.Background.GetContext(), func(txn *state.Txn) error {
+			current := m.Evaluator.NewWriteSession(m.Background.GetContext(), request, txn)
 			if record, _ := current.Keys.Scope(scope).Get(txn); record.GroupsSidecars {
 				return errScopeIsMigrated
 			}

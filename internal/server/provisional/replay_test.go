@@ -18,9 +18,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/repo/repotest"
 	"causal.example/causal/internal/storage/datadir"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/repo/repotest"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

@@ -110,7 +110,7 @@ func (s *Service) replayJournal() error {
 	s.replay.startTime.Store(new(time.Now()))
 	defer s.replay.startTime.Store(nil)
 	defer s.pushers.Clear()
-	for s.Evaluator.CanCommit() && s.Background.Context.Err() == nil {
+	for s.Evaluator.CanCommit() && s.Background.GetContext().Err() == nil {
 		due := s.replay.selectDue(s.Journal.List())
 		if len(due) == 0 {
 			return nil
@@ -141,7 +141,7 @@ func (s *Service) reportRemoval() {
 
 // replayAndRemove replays due[0], and as many of the other entries as fit in its command.
 func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
-	resumeCollections, err := s.Objects.Collector.PostponeCollections(s.Background.Context)
+	resumeCollections, err := s.Objects.Collector.PostponeCollections(s.Background.GetContext())
 	if err != nil {
 		return err
 	}
@@ -149,12 +149,12 @@ func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 	var replayed []*pushjournal.Entry
 	// After a panic the entries go one at a time, so it recurs in the one that causes it.
 	_ = panics.Catch(func() error {
-		replayed = s.replayTogether(s.Background.Context, due)
+		replayed = s.replayTogether(s.Background.GetContext(), due)
 		return nil
 	})
 	if len(replayed) == 0 {
 		replayed = due[:1]
-		if err := panics.Catch(func() error { return s.replayEntry(s.Background.Context, due[0]) }); err != nil {
+		if err := panics.Catch(func() error { return s.replayEntry(s.Background.GetContext(), due[0]) }); err != nil {
 			return err
 		}
 	}
@@ -178,7 +178,7 @@ func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 
 // recordReplayFailure postpones entry, so that the entries which do not depend on it proceed.
 func (s *Service) recordReplayFailure(entry *pushjournal.Entry, err error) {
-	if !s.Evaluator.CanCommit() || s.Background.Context.Err() != nil {
+	if !s.Evaluator.CanCommit() || s.Background.GetContext().Err() != nil {
 		return
 	}
 	previous, _ := s.replay.getFailure(entry)

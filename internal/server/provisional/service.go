@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/branchpause"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/objectsync"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -22,7 +22,7 @@ type Service struct {
 	Objects    *objectsync.Service
 	Pushes     *push.Service
 	Pauses     *branchpause.Pauses
-	Background *periodic.Runner
+	Background *background.Runner
 	GetStatus  func() consensus.Status
 	Logger     *slog.Logger
 	Journal    *pushjournal.Journal
@@ -41,5 +41,5 @@ func (s *Service) Start() {
 		s.Logger.Error("a provisional push is damaged; its author must push it again", "error", damage)
 	}
 	s.Objects.Git.SetExtraRoots(s.listProvisionalRoots)
-	s.Background.Go(s.runReplayLoop)
+	s.Background.Spawn(s.runReplayLoop)
 }

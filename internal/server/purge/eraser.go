@@ -13,9 +13,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfssync"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -49,9 +49,9 @@ func NewEraser(database *state.Database, lfs *lfssync.Service, journal *pushjour
 }
 
 // Start deletes copies in the background, until runner stops.
-func (e *Eraser) Start(runner *periodic.Runner) {
-	runner.Go(func() {
-		runner.RunPeriodically(eraseInterval, "delete purged LFS objects", func() error { return e.eraseCopies(runner.Context) })
+func (e *Eraser) Start(runner *background.Runner) {
+	runner.Spawn(func() {
+		runner.RunPeriodically(eraseInterval, "delete purged LFS objects", func() error { return e.eraseCopies(runner.GetContext()) })
 	})
 }
 

@@ -2,6 +2,7 @@
 package repo
 
 import (
+	"context"
 	"log/slog"
 
 	"causal.example/causal/internal/budget"
@@ -9,13 +10,13 @@ import (
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/access"
 	"causal.example/causal/internal/server/advertise"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/branchpause"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/expiry"
 	"causal.example/causal/internal/server/locks"
 	"causal.example/causal/internal/server/migration"
 	"causal.example/causal/internal/server/objectsync"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/provisional"
 	"causal.example/causal/internal/server/purge"
 	"causal.example/causal/internal/server/push"
@@ -62,7 +63,7 @@ type Services struct {
 	Purges      *purge.Service
 	Access      *access.Service
 
-	background *periodic.Runner
+	background *background.Runner
 }
 
 // New returns running Services.
@@ -87,7 +88,7 @@ func New(config Config) (*Services, error) {
 
 func connectServices(config Config, journal *pushjournal.Journal) *Services {
 	database, objects, getStatus, logger := config.Database, config.Objects, config.GetStatus, config.Logger
-	evaluator, runner := evaluation.New(database, objects, getStatus), periodic.NewRunner(getStatus, logger)
+	evaluator, runner := evaluation.New(database, objects, getStatus), background.NewRunner(consensus.WithBackground(context.Background()), logger)
 	s := &Services{Evaluator: evaluator, background: runner}
 	s.Pauses = &branchpause.Pauses{Network: config.Network, GetStatus: getStatus}
 	s.Withdrawals = &withdrawal.Service{Database: database, Evaluator: evaluator, Background: runner, GetStatus: getStatus, Logger: logger}
@@ -123,4 +124,4 @@ func connectServices(config Config, journal *pushjournal.Journal) *Services {
 }
 
 // Close stops the background work.
-func (s *Services) Close() { s.background.Stop() }
+func (s *Services) Close() { s.background.Close() }

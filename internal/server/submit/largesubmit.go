@@ -53,7 +53,7 @@ func (s *Service) landLargeSubmit(ctx context.Context, next *submit) error {
 		}
 		err := s.Evaluator.SupplyNeeds(ctx, &next.request, func() error { return s.sequenceSubmit(ctx, next, turnAlone) })
 		if errors.Is(err, errSubmitAbandoned) {
-			s.Database.DropStage(s.Background.Context, next.staged.stage)
+			s.Database.DropStage(s.Background.GetContext(), next.staged.stage)
 		}
 		if !errors.Is(err, errNotInBatch) {
 			return err

@@ -1,14 +1,15 @@
 package submit
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/branchpause"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/storage/state"
 )
@@ -22,7 +23,7 @@ func TestPanicInTheSequencerEndsItsBatchAndLeavesTheBranchUsable(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	service := &Service{
 		Database: state.NewDatabase(nil, panickingLog{}), Logger: logger, Pauses: &branchpause.Pauses{},
-		Background: periodic.NewRunner(nil, logger),
+		Background: background.NewRunner(context.Background(), logger),
 	}
 	for range 2 {
 		require.ErrorIs(t, service.sequenceSubmit(t.Context(), &submit{refName: refname.DefaultBranch}, turnShared), errNotInBatch)

@@ -139,7 +139,7 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 	// This goroutine serves many requests, and no handler recovers its panics.
 	err := panics.Catch(func() error {
 		const commitsPerSubmit = 2 // The pushed commit and its merge.
-		ctx := consensus.WithBatchSize(consensus.WithForeground(s.Background.Context), commitsPerSubmit*len(batch))
+		ctx := consensus.WithBatchSize(consensus.WithForeground(s.Background.GetContext()), commitsPerSubmit*len(batch))
 		_, err := s.Database.Update(ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
 		return err
 	})
@@ -163,7 +163,7 @@ func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, results [
 			continue
 		}
 		err := txn.Try(panics.Wrap(func() error {
-			current, err := s.Evaluator.BeginWrite(s.Background.Context, queued.request, txn, state.RoleWrite)
+			current, err := s.Evaluator.BeginWrite(s.Background.GetContext(), queued.request, txn, state.RoleWrite)
 			if err != nil {
 				return err
 			}

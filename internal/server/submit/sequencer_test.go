@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/repo/repotest"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

@@ -9,10 +9,10 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/branchpause"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/objectsync"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/server/provisional"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/storage/state"
@@ -26,7 +26,7 @@ type Service struct {
 	Pushes      *push.Service
 	Provisional *provisional.Service
 	Pauses      *branchpause.Pauses
-	Background  *periodic.Runner
+	Background  *background.Runner
 	Network     *peer.Network
 	Budget      *budget.Budget
 	GetStatus   func() consensus.Status

@@ -215,9 +215,9 @@ func (s *Service) newSubmitHandler() http.Handler {
 		if diskspace.IsFull(err) {
 			s.submitDiskFullAt.Store(new(time.Now()))
 		}
-		if s.Background.Context.Err() != nil && api.GetCode(err) == api.CodeUnavailable {
+		if s.Background.GetContext().Err() != nil && api.GetCode(err) == api.CodeUnavailable {
 			// The stop has ended a wait, and the sender can run the submit itself.
-			err = state.RefuseWithoutQuorum(s.Background.Context.Err())
+			err = state.RefuseWithoutQuorum(s.Background.GetContext().Err())
 		}
 		if err = evaluation.ConvertError(err); err != nil && !errors.As(err, &reply.Refusal) {
 			s.Logger.Error("forwarded submit failed", "repository", request.Repository, "error", err)

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/periodic"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/repo/repotest"
 	"causal.example/causal/internal/server/submit"
@@ -21,8 +21,8 @@ func newFollower(leader *repotest.Replica, forwardTimeout time.Duration) *repote
 	status := leader.GetStatus()
 	status.Name, status.Members[0].Address = "b", leader.Network.GetAddress().HostPort
 	getStatus, services, receiver := func() consensus.Status { return status }, *leader.Services, *leader.Receiver
-	runner := periodic.NewRunner(getStatus, receiver.Logger)
-	leader.T.Cleanup(runner.Stop)
+	runner := background.NewRunner(consensus.WithBackground(context.Background()), receiver.Logger)
+	leader.T.Cleanup(runner.Close)
 	services.Receiver, receiver.Submits = &receiver, &submit.Service{
 		Database: leader.Database, Evaluator: leader.Evaluator, Objects: leader.Objects, Pushes: leader.Pushes,
 		Provisional: leader.Provisional, Pauses: leader.Pauses, Background: runner, Network: leader.Network,

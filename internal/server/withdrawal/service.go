@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/periodic"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -15,7 +15,7 @@ import (
 type Service struct {
 	Database   *state.Database
 	Evaluator  *evaluation.Evaluator
-	Background *periodic.Runner
+	Background *background.Runner
 	GetStatus  func() consensus.Status
 	Logger     *slog.Logger
 
@@ -28,8 +28,8 @@ func (s *Service) Start(directory string) {
 	if s.abandoned, err = openAbandonedGrants(filepath.Join(directory, abandonedGrantsName)); err != nil {
 		s.Logger.Error("cannot read the abandoned grants; their locks stay held", "error", err)
 	}
-	s.Background.Go(s.runReplicaFencing)
-	s.Background.Go(s.runWithdrawals)
+	s.Background.Spawn(s.runReplicaFencing)
+	s.Background.Spawn(s.runWithdrawals)
 }
 
 // RecordStaleListing notes that the caller of current is shown its view, without the locks for which isWithdrawable is true.

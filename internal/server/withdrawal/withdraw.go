@@ -60,7 +60,7 @@ func (s *Service) saveAbandonedGrants() {
 // runReplicaFencing fences each unreachable member once per outage and term, while this replica leads.
 func (s *Service) runReplicaFencing() {
 	fencedTerms := map[string]uint64{}
-	s.Background.RunDeferrableTask(withdrawalInterval, "fence unreachable replicas", func() error {
+	s.Background.RunDeferrableTask(withdrawalInterval, "fence unreachable replicas", s.GetStatus, func() error {
 		status := s.GetStatus()
 		for _, member := range status.Members {
 			if member.IsReachable || member.IsLearner {
@@ -70,7 +70,7 @@ func (s *Service) runReplicaFencing() {
 			if status.Leader != status.Name || !status.HasQuorum || fencedTerms[member.Name] == status.Term {
 				continue
 			}
-			if err := s.Evaluator.RewriteMarkers(s.Background.Context, state.ReplicaFence(member.Name)); err != nil {
+			if err := s.Evaluator.RewriteMarkers(s.Background.GetContext(), state.ReplicaFence(member.Name)); err != nil {
 				return err
 			}
 			fencedTerms[member.Name] = status.Term
@@ -81,7 +81,7 @@ func (s *Service) runReplicaFencing() {
 
 func (s *Service) runWithdrawals() {
 	defer s.saveAbandonedGrants()
-	s.Background.RunDeferrableTask(withdrawalInterval, "withdraw abandoned grants", func() error {
+	s.Background.RunDeferrableTask(withdrawalInterval, "withdraw abandoned grants", s.GetStatus, func() error {
 		s.saveAbandonedGrants()
 		grants := s.abandoned.listGrants()
 		if len(grants) == 0 || !s.Evaluator.CanCommit() {
@@ -96,14 +96,14 @@ func (s *Service) withdrawGrants(grants []*Grant) error {
 	for index, grant := range grants {
 		fences[index] = state.RepositoryKeys(grant.Owner.Repository).UserFence(grant.Owner.User)
 	}
-	if err := s.Evaluator.RewriteMarkers(s.Background.Context, fences...); err != nil {
+	if err := s.Evaluator.RewriteMarkers(s.Background.GetContext(), fences...); err != nil {
 		return err
 	}
 	var withdrawals errgroup.Group
 	withdrawals.SetLimit(maxConcurrentWithdrawals)
 	for _, grant := range grants {
 		withdrawals.Go(func() error {
-			_, err := s.Database.Update(s.Background.Context, grant.WithdrawLocks)
+			_, err := s.Database.Update(s.Background.GetContext(), grant.WithdrawLocks)
 			// The fences were a barrier, so an evaluation that finds nothing needs no other.
 			if err != nil && !errors.Is(err, state.ErrAbandoned) {
 				return err

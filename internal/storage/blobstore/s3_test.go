@@ -15,9 +15,9 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/blobstore/s3test"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

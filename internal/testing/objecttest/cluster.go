@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/peer/peertest"
 	"causal.example/causal/internal/server/background"
@@ -34,7 +35,6 @@ import (
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
-	"causal.example/causal/internal/testing/netem"
 )
 
 // Log orders the commands of three replicas. It is a mutex, and a command is applied to every replica before Propose returns.

@@ -21,7 +21,7 @@ const repairDelay = 2 * time.Second
 type clusterSource struct{ server *client.Client }
 
 func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
-	pack, err := s.server.OpenBackupPack(ctx, api.PackRequest{Wants: wants, Haves: haves})
+	pack, err := s.server.OpenBackupPack(ctx, api.PackRequest{Wants: oid.FormatEach(wants), Haves: oid.FormatEach(haves)})
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type recordingSource struct {
 }
 
 func (s *recordingSource) writePack(_ context.Context, wants, haves []oid.ID, _ io.Writer) error {
-	s.requests = append(s.requests, api.PackRequest{Wants: wants, Haves: haves})
+	s.requests = append(s.requests, api.PackRequest{Wants: oid.FormatEach(wants), Haves: oid.FormatEach(haves)})
 	return nil
 }
 
@@ -40,12 +40,12 @@ func TestManyRootsAreRequestedWithinTheServersBodyLimit(t *testing.T) {
 
 	recorder := &recordingSource{}
 	require.NoError(t, copyJob{source: recorder, summary: &Summary{}}.copyRoots(t.Context(), repository, slices.Clone(roots)))
-	var requested []oid.ID
+	var requested []string
 	for _, request := range recorder.requests {
-		body, err := json.Marshal(api.PackRequest{Wants: request.Wants, Haves: roots[:maxHaveCount]})
+		body, err := json.Marshal(api.PackRequest{Wants: request.Wants, Haves: oid.FormatEach(roots[:maxHaveCount])})
 		require.NoError(t, err)
 		require.Less(t, len(body), maxBodySize)
 		requested = append(requested, request.Wants...)
 	}
-	require.True(t, slices.Equal(roots, requested), "every root is requested once")
+	require.True(t, slices.Equal(oid.FormatEach(roots), requested), "every root is requested once")
 }

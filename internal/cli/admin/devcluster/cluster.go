@@ -28,9 +28,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/provision"
-	"causal.example/causal/internal/testing/netem"
 )
 
 // Cluster is a running local cluster.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 )
 
 // getReplicaName returns a to z, and then aa, ab and so on.
@@ -102,4 +102,10 @@ func (c *Cluster) getAddressOverrides(from int) map[string]string {
 		overrides[name] = cmp.Or(c.linkAddresses[[2]string{getReplicaName(from), name}], c.ports.GetPeerAddress(to))
 	}
 	return overrides
+}
+
+// Router carries links as IP packets.
+type Router interface {
+	// AddRoute returns a HOST:PORT that leads to targetAddress across forward. Replies cross backward.
+	AddRoute(targetAddress string, forward, backward *netem.Link) (string, error)
 }

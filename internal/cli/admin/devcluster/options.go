@@ -9,7 +9,6 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
-	"causal.example/causal/internal/testing/netem"
 )
 
 const (
@@ -48,7 +47,7 @@ type Options struct {
 	// and Partition affect them.
 	ProxyAllLinks bool
 	// Router, if set, carries the links in place of proxies.
-	Router *netem.Router
+	Router Router
 	// GetEnvironment returns NAME=value entries to add to a replica's environment.
 	GetEnvironment func(name string) []string
 	// WrapCommand, if set, returns the command line that runs command as the replica at index.

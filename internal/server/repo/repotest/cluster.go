@@ -17,8 +17,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/storage/datadir"
-	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 

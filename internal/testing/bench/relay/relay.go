@@ -13,9 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/subprocess"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 // Service is the relay's side. Pass it to subprocess.ServeIfChild.
@@ -29,10 +30,10 @@ type Route struct {
 
 type service struct {
 	mutex   sync.Mutex
-	options netem.Options
+	options netrouter.Options
 	links   map[[2]string]*netem.Link
 	// router is nil if the links are proxies.
-	router  *netem.Router
+	router  *netrouter.Router
 	closers []io.Closer
 	// readLateness and deliveryLateness are replaced by TakeLateness.
 	readLateness, deliveryLateness atomic.Pointer[latency.Histogram]
@@ -47,7 +48,7 @@ func (s *service) Close() (err error) {
 	return err
 }
 
-func (s *service) Configure(options netem.Options, _ *struct{}) (err error) {
+func (s *service) Configure(options netrouter.Options, _ *struct{}) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.options = options
@@ -56,7 +57,7 @@ func (s *service) Configure(options netem.Options, _ *struct{}) (err error) {
 	if options.CongestionControl == "" {
 		return nil
 	}
-	if s.router, err = netem.StartRouter(); err != nil {
+	if s.router, err = netrouter.StartRouter(); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.router)
@@ -136,7 +137,7 @@ func (s *service) GetSentBytes(_ struct{}, sentBytes *map[[2]string]int64) error
 type Relay struct{ *subprocess.Process }
 
 // Start starts a relay without links, after options.Prepare.
-func Start(options netem.Options) (*Relay, error) {
+func Start(options netrouter.Options) (*Relay, error) {
 	// Each link sleeps in a system call, and keeps one of Go's processors meanwhile. Collections would delay packets.
 	process, err := Service.Start("GOMAXPROCS=16", "GOGC=1000")
 	if err != nil {

@@ -21,7 +21,7 @@ import (
 	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/repogen"
 	"causal.example/causal/internal/testing/bench/testbed"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 const (
@@ -96,8 +96,8 @@ func (a *assetBenchmark) startClients(ctx context.Context) (stop func(), err err
 		server.Close()
 	}
 	var fastErr, slowErr error
-	a.fastLinks, fastErr = relay.Start(netem.Options{})
-	a.slowLinks, slowErr = relay.Start(netem.Options{})
+	a.fastLinks, fastErr = relay.Start(netrouter.Options{})
+	a.slowLinks, slowErr = relay.Start(netrouter.Options{})
 	program, err := testbed.FindProgram(ctx, "git-causal", a.options.ClientExecutable, a.scratchDirectory)
 	if err := errors.Join(err, fastErr, slowErr, os.Mkdir(a.serverDirectory, 0o700)); err != nil {
 		return stop, err

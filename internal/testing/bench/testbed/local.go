@@ -14,7 +14,7 @@ import (
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/relay"
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 const relayCoreCount = 2
@@ -28,7 +28,7 @@ type LocalOptions struct {
 	VoterCount, CacheCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
 	Links       string
-	LinkOptions netem.Options
+	LinkOptions netrouter.Options
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
 	// MemoryLimit is each replica's memory_limit, or 0 for the default.

@@ -1,4 +1,4 @@
-package netem
+package netrouter
 
 import (
 	"encoding/binary"
@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"causal.example/causal/internal/netem"
 )
 
 const probeInterval = 10 * time.Millisecond
@@ -17,7 +19,7 @@ func (r *Router) StartProbe(observe func(lateness time.Duration)) (io.Closer, er
 	if err != nil {
 		return nil, err
 	}
-	link := new(Link)
+	link := new(netem.Link)
 	alias, err := r.AddRoute(socket.LocalAddr().String(), link, link)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())

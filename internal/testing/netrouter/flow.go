@@ -1,9 +1,11 @@
-package netem
+package netrouter
 
 import (
 	"errors"
 	"net"
 	"sync/atomic"
+
+	"causal.example/causal/internal/netem"
 )
 
 // Flow is an endless TCP transfer, which stands for the other traffic of an office.
@@ -13,7 +15,7 @@ type Flow struct {
 }
 
 // StartFlow starts a transfer across the link forward, whose acknowledgements cross backward.
-func (r *Router) StartFlow(forward, backward *Link) (*Flow, error) {
+func (r *Router) StartFlow(forward, backward *netem.Link) (*Flow, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func (r *Router) StartFlow(forward, backward *Link) (*Flow, error) {
 }
 
 // StartFlows starts flowCount transfers in each direction of a pair of links, which last until the process ends.
-func (r *Router) StartFlows(flowCount int, forward, backward *Link) error {
+func (r *Router) StartFlows(flowCount int, forward, backward *netem.Link) error {
 	for range flowCount {
 		_, forwardErr := r.StartFlow(forward, backward)
 		_, backwardErr := r.StartFlow(backward, forward)

@@ -11,8 +11,8 @@ type packet struct {
 	deliver func()
 }
 
-// sendPacket calls deliver when a packet of byteCount bytes arrives, or never if the link drops it.
-func (l *Link) sendPacket(byteCount int, isUDP bool, deliver func()) {
+// SendPacket calls deliver when a packet of byteCount bytes arrives, or never if the link drops it.
+func (l *Link) SendPacket(byteCount int, isUDP bool, deliver func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if arrival, isDelivered := l.admitPacketLocked(byteCount, isUDP); isDelivered {
@@ -21,10 +21,32 @@ func (l *Link) sendPacket(byteCount int, isUDP bool, deliver func()) {
 }
 
 // admitPacketLocked charges the link for a packet. Arrivals never decrease, so jitter reorders nothing.
+// Burst sends several packets while it holds the mutex of its Link.
+type Burst struct{ link *Link }
+
+// BeginBurst blocks all other use of l until Burst.End.
+func (l *Link) BeginBurst() Burst {
+	l.mutex.Lock()
+	return Burst{l}
+}
+
+// AdmitDatagram charges the link for a datagram of byteCount bytes, headers included, and reports whether it arrives.
+func (b Burst) AdmitDatagram(byteCount int) (arrival time.Time, isDelivered bool) {
+	return b.link.admitPacketLocked(byteCount, true)
+}
+
+// QueueDelivery calls deliver at arrival, which is a result of AdmitDatagram.
+func (b Burst) QueueDelivery(arrival time.Time, deliver func()) {
+	b.link.queuePacketLocked(packet{arrival, deliver})
+}
+
+// End releases the link.
+func (b Burst) End() { b.link.mutex.Unlock() }
+
 func (l *Link) admitPacketLocked(byteCount int, isUDP bool) (arrival time.Time, isDelivered bool) {
 	c := &l.conditions
 	isTooLarge := c.MTU > 0 && byteCount > c.MTU
-	if c.IsCut || isTooLarge || isUDP && !l.admitDatagram() || time.Until(l.busyUntil) > c.getMaxQueueDelay() {
+	if c.IsCut || isTooLarge || isUDP && !l.admitDatagram() || time.Until(l.busyUntil) > c.GetMaxQueueDelay() {
 		return arrival, false
 	}
 	_, arrival = l.reserveLocked(byteCount)
@@ -54,7 +76,7 @@ func (l *Link) admitDatagram() bool {
 		return true
 	}
 	backlog := max(time.Until(l.udpBusyUntil), 0)
-	if backlog > c.getMaxQueueDelay() {
+	if backlog > c.GetMaxQueueDelay() {
 		return false
 	}
 	l.udpBusyUntil = time.Now().Add(backlog + time.Duration(float64(time.Second)/c.UDPPacketsPerSecond))

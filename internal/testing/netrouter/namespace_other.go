@@ -1,6 +1,6 @@
 //go:build !linux
 
-package netem
+package netrouter
 
 import (
 	"errors"

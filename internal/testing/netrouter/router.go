@@ -1,4 +1,6 @@
-package netem
+// Package netrouter carries IP packets across the links of package netem, so that the kernel's own TCP sees their
+// delay and loss. It needs a private network namespace on Linux. It also has the link options of tests and benchmarks.
+package netrouter
 
 import (
 	"bytes"
@@ -9,6 +11,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"causal.example/causal/internal/netem"
 )
 
 // routedPrefix holds the aliases. It is part of the range that RFC 2544 reserves for benchmarks.
@@ -42,7 +46,7 @@ type Router struct {
 
 type route struct {
 	targetPort        uint16
-	forward, backward *Link
+	forward, backward *netem.Link
 }
 
 // StartRouter starts the only router of the namespace that RunInNamespace created.
@@ -73,7 +77,7 @@ func StartRouterInNamespace(congestionControl string) (*Router, error) {
 
 // AddRoute returns a HOST:PORT that leads to targetAddress, a TCP and UDP port of 127.0.0.1. Packets toward
 // it cross the link forward, and replies cross backward.
-func (r *Router) AddRoute(targetAddress string, forward, backward *Link) (string, error) {
+func (r *Router) AddRoute(targetAddress string, forward, backward *netem.Link) (string, error) {
 	target, err := netip.ParseAddrPort(targetAddress)
 	if err != nil {
 		return "", err
@@ -108,7 +112,7 @@ func (r *Router) routePackets() {
 func (r *Router) routePacket(frame []byte) {
 	const ipv4WithoutOptions = 0x45
 	received := frame[virtioHeaderBytes:]
-	if len(received) < udpHeaderBytes || received[0] != ipv4WithoutOptions {
+	if len(received) < netem.UDPHeaderBytes || received[0] != ipv4WithoutOptions {
 		return
 	}
 	protocol := received[protocolOffset]
@@ -126,11 +130,11 @@ func (r *Router) routePacket(frame []byte) {
 	copy(received[sourceOffset:destinationOffset], received[destinationOffset:])
 	copy(received[destinationOffset:ipv4HeaderBytes], source[:])
 	if frame[segmentTypeOffset] == segmentTypeUDP {
-		link.sendRun(frame, r.writeFrame)
+		sendRun(link, frame, r.writeFrame)
 		return
 	}
 	swapped := bytes.Clone(frame)
-	link.sendPacket(len(received), protocol == syscall.IPPROTO_UDP, func() { r.writeFrame(swapped) })
+	link.SendPacket(len(received), protocol == syscall.IPPROTO_UDP, func() { r.writeFrame(swapped) })
 }
 
 // writeFrame loses the frame if the device is closed.

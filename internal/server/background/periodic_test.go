@@ -1,4 +1,4 @@
-package periodic
+package background
 
 import (
 	"context"
@@ -15,12 +15,12 @@ func TestDeferrableTaskWaitsWhileARecoveryIsPending(t *testing.T) {
 	const pendingTickCount = 3
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	service, tickCount := &Runner{Context: ctx}, 0
-	service.GetStatus = func() consensus.Status {
+	runner, tickCount := NewRunner(ctx, nil), 0
+	getStatus := func() consensus.Status {
 		tickCount++
 		return consensus.Status{IsRecoveryPending: tickCount <= pendingTickCount}
 	}
-	service.RunDeferrableTask(time.Millisecond, "stop the service", func() error {
+	runner.RunDeferrableTask(time.Millisecond, "stop the runner", getStatus, func() error {
 		cancel()
 		return nil
 	})

@@ -1,14 +1,11 @@
-// Package netem emulates wide-area links between processes on one machine.
+// Package netem emulates wide-area links between processes on one machine, for "causald dev --rtt" and for tests.
 //
 // A Link is one direction of a path. It delays packets, limits their rate, loses
-// them or is cut, and never reorders them. Traffic enters a pair of Links in one
-// of two ways:
+// them or is cut, and never reorders them.
 //
-//   - A Router carries IP packets, so the kernel's own TCP sees the delay and the
-//     loss. It needs a private network namespace on Linux.
-//   - A Proxy needs no privileges. It treats UDP as a Router does, but terminates
-//     TCP, whose bytes it never loses: a cut stalls the connections without closing
-//     them, and what was in flight arrives when the cut ends.
+// A Proxy passes traffic through a pair of Links, and needs no privileges. It loses
+// datagrams, but terminates TCP, whose bytes it never loses: a cut stalls the connections
+// without closing them, and what was in flight arrives when the cut ends.
 package netem
 
 import (
@@ -58,10 +55,12 @@ type Conditions struct {
 // AlternationPeriod is how long each of a link's two rates lasts.
 const AlternationPeriod = 5 * time.Second
 
-const defaultMaxQueueDelay = 100 * time.Millisecond
+// DefaultMaxQueueDelay applies if Conditions.MaxQueueDelay is 0.
+const DefaultMaxQueueDelay = 100 * time.Millisecond
 
-func (c *Conditions) getMaxQueueDelay() time.Duration {
-	return cmp.Or(c.MaxQueueDelay, defaultMaxQueueDelay)
+// GetMaxQueueDelay returns c.MaxQueueDelay or its default.
+func (c *Conditions) GetMaxQueueDelay() time.Duration {
+	return cmp.Or(c.MaxQueueDelay, DefaultMaxQueueDelay)
 }
 
 func (c *Conditions) getRate(now time.Time) int64 {

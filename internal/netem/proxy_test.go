@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/netem"
 )
 
 // connectThroughProxy returns both ends of a connection that crosses the links.

@@ -28,7 +28,7 @@ func TestConditionsSelectThePacketsOfABurstThatArrive(t *testing.T) {
 				var arrivals sync.WaitGroup
 				arrivals.Add(expectedCount)
 				for range packetCount {
-					link.sendPacket(packetBytes, isUDP, arrivals.Done)
+					link.SendPacket(packetBytes, isUDP, arrivals.Done)
 				}
 				require.EqualValues(t, expectedCount*packetBytes, link.GetSentBytes())
 				arrivals.Wait()

@@ -1,10 +1,12 @@
-package netem
+package netrouter
 
 import (
 	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	"causal.example/causal/internal/netem"
 )
 
 // A frame of the TUN device is a struct virtio_net_hdr and an IP packet. With UDP segmentation offload, the
@@ -14,7 +16,7 @@ const (
 	segmentBytesOffset = 4
 	virtioHeaderBytes  = 10
 	segmentTypeUDP     = 5
-	runHeaderBytes     = virtioHeaderBytes + udpHeaderBytes
+	runHeaderBytes     = virtioHeaderBytes + netem.UDPHeaderBytes
 	maxFrameBytes      = virtioHeaderBytes + 1<<16
 )
 
@@ -26,19 +28,19 @@ var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendRun admits, charges and loses each datagram of frame by itself, and passes the others to write in runs again.
 // A system call per datagram cannot keep up with a replica that sends at 1 Gbit/s to two peers.
-func (l *Link) sendRun(frame []byte, write func(frame []byte)) {
+func sendRun(link *netem.Link, frame []byte, write func(frame []byte)) {
 	segmentBytes := int(binary.NativeEndian.Uint16(frame[segmentBytesOffset:]))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	burst := link.BeginBurst()
+	defer burst.End()
 	var run *[]byte
 	var firstArrival, lastArrival time.Time
 	for payload := range slices.Chunk(frame[runHeaderBytes:], segmentBytes) {
-		arrival, isDelivered := l.admitPacketLocked(udpHeaderBytes+len(payload), true)
+		arrival, isDelivered := burst.AdmitDatagram(netem.UDPHeaderBytes + len(payload))
 		if !isDelivered {
 			continue
 		}
 		if run != nil && arrival.Sub(firstArrival) > maxRunDuration {
-			l.queueRunLocked(run, segmentBytes, lastArrival, write)
+			queueRun(burst, run, segmentBytes, lastArrival, write)
 			run = nil
 		}
 		if run == nil {
@@ -48,19 +50,19 @@ func (l *Link) sendRun(frame []byte, write func(frame []byte)) {
 		*run, lastArrival = append(*run, payload...), arrival
 	}
 	if run != nil {
-		l.queueRunLocked(run, segmentBytes, lastArrival, write)
+		queueRun(burst, run, segmentBytes, lastArrival, write)
 	}
 }
 
-func (l *Link) queueRunLocked(run *[]byte, segmentBytes int, arrival time.Time, write func(frame []byte)) {
+func queueRun(burst netem.Burst, run *[]byte, segmentBytes int, arrival time.Time, write func(frame []byte)) {
 	if len(*run) <= runHeaderBytes+segmentBytes {
 		clear((*run)[segmentTypeOffset : segmentBytesOffset+2]) // The kernel refuses a run of one datagram.
 	}
 	setDatagramLength((*run)[virtioHeaderBytes:])
-	l.queuePacketLocked(packet{arrival, func() {
+	burst.QueueDelivery(arrival, func() {
 		write(*run)
 		frameBuffers.Put(run)
-	}})
+	})
 }
 
 // setDatagramLength updates both lengths and the IP checksum. The kernel verifies no offloaded UDP checksum.

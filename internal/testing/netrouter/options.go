@@ -1,10 +1,12 @@
-package netem
+package netrouter
 
 import (
 	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"causal.example/causal/internal/netem"
 )
 
 const bytesPerMegabit = 125_000
@@ -14,7 +16,7 @@ type Options struct {
 	// CongestionControl selects packet-level links with this TCP algorithm. If it is empty, the links are proxies.
 	CongestionControl string
 	// Conditions lack the fields that GetConditions derives from the ones below.
-	Conditions                  Conditions
+	Conditions                  netem.Conditions
 	LossPercent, UDPLossPercent float64
 	// MegabitsPerSecond and AlternateMegabitsPerSecond limit packet-level links.
 	MegabitsPerSecond, AlternateMegabitsPerSecond int64
@@ -40,8 +42,8 @@ func (o *Options) AddFlags(set interface {
 	set.DurationVar(&c.Jitter, "jitter", 0, "largest random extra delay in each direction")
 	set.Int64Var(&o.MegabitsPerSecond, "mbit", 1000, "Mbit/s of each link in each direction, with --packet-links")
 	set.Int64Var(&o.AlternateMegabitsPerSecond, "alternate-mbit", 0,
-		"Mbit/s in every second period of "+AlternationPeriod.String()+", with --packet-links")
-	set.DurationVar(&c.MaxQueueDelay, "queue", defaultMaxQueueDelay, "size of each link's buffer, as the time that it takes to drain")
+		"Mbit/s in every second period of "+netem.AlternationPeriod.String()+", with --packet-links")
+	set.DurationVar(&c.MaxQueueDelay, "queue", netem.DefaultMaxQueueDelay, "size of each link's buffer, as the time that it takes to drain")
 	set.BoolVar(&c.IsPoliced, "policer", false, "drop packets above --mbit without queueing, after a burst of --queue")
 	set.IntVar(&o.CompetingFlowCount, "competing-flows", 0, "endless TCP transfers on each link in each direction, with --packet-links")
 	set.IntVar(&c.MTU, "mtu", 0, "drop larger IP packets without ICMP, with --packet-links")
@@ -81,7 +83,7 @@ func (o Options) DescribeLinks(roundTrips string) string {
 	addPart(o.CongestionControl != "", "packet level, %s, %d Mbit/s, %g%% loss in bursts of %d",
 		o.CongestionControl, o.MegabitsPerSecond, o.LossPercent, c.LossBurstLength)
 	addPart(o.AlternateMegabitsPerSecond > 0, "alternating with %d Mbit/s", o.AlternateMegabitsPerSecond)
-	addPart(c.getMaxQueueDelay() != defaultMaxQueueDelay, "queue %v", c.MaxQueueDelay)
+	addPart(c.GetMaxQueueDelay() != netem.DefaultMaxQueueDelay, "queue %v", c.MaxQueueDelay)
 	addPart(c.IsPoliced, "policed")
 	addPart(c.Jitter > 0, "jitter %v", c.Jitter)
 	addPart(o.CompetingFlowCount > 0, "competing TCP flows: %d", o.CompetingFlowCount)
@@ -93,7 +95,7 @@ func (o Options) DescribeLinks(roundTrips string) string {
 }
 
 // GetConditions returns the conditions of a link without its delay.
-func (o Options) GetConditions() Conditions {
+func (o Options) GetConditions() netem.Conditions {
 	conditions := o.Conditions
 	conditions.LossRate, conditions.UDPLossRate = o.LossPercent/100, o.UDPLossPercent/100
 	if o.CongestionControl != "" {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// mtu is the largest IP packet on a link.
-	mtu = 1500
-	// udpHeaderBytes is the size of the IPv4 and UDP headers.
-	udpHeaderBytes = 28
+	// MaxPacketBytes is the largest IP packet on a link.
+	MaxPacketBytes = 1500
+	// UDPHeaderBytes is the size of the IPv4 and UDP headers.
+	UDPHeaderBytes = 28
 	// socketBufferBytes keeps the proxy itself from losing datagrams, as far as the kernel allows.
 	socketBufferBytes = 4 << 20
 	// mappingTimeout ends the mapping of a client that gets no replies, as in a NAT.
@@ -29,7 +29,7 @@ func (p *Proxy) relayDatagrams() {
 		return true
 	})
 	_ = p.socket.SetReadBuffer(socketBufferBytes) // A smaller buffer only adds loss.
-	buffer := make([]byte, mtu-udpHeaderBytes)
+	buffer := make([]byte, MaxPacketBytes-UDPHeaderBytes)
 	for {
 		byteCount, client, err := p.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
@@ -50,7 +50,7 @@ func (p *Proxy) relayDatagrams() {
 			})
 		}
 		datagram := bytes.Clone(buffer[:byteCount])
-		p.forward.sendPacket(byteCount+udpHeaderBytes, true, func() {
+		p.forward.SendPacket(byteCount+UDPHeaderBytes, true, func() {
 			_, _ = upstream.(*net.UDPConn).Write(datagram) // A failure is a loss.
 		})
 	}
@@ -58,7 +58,7 @@ func (p *Proxy) relayDatagrams() {
 
 func (p *Proxy) relayReplies(upstream *net.UDPConn, client netip.AddrPort) {
 	_ = upstream.SetReadBuffer(socketBufferBytes) // A smaller buffer only adds loss.
-	buffer := make([]byte, mtu-udpHeaderBytes)
+	buffer := make([]byte, MaxPacketBytes-UDPHeaderBytes)
 	for upstream.SetReadDeadline(time.Now().Add(mappingTimeout)) == nil {
 		byteCount, err := upstream.Read(buffer)
 		if errors.Is(err, syscall.ECONNREFUSED) {
@@ -68,7 +68,7 @@ func (p *Proxy) relayReplies(upstream *net.UDPConn, client netip.AddrPort) {
 			return
 		}
 		datagram := bytes.Clone(buffer[:byteCount])
-		p.backward.sendPacket(byteCount+udpHeaderBytes, true, func() {
+		p.backward.SendPacket(byteCount+UDPHeaderBytes, true, func() {
 			_, _ = p.socket.WriteToUDPAddrPort(datagram, client) // A failure is a loss.
 		})
 	}

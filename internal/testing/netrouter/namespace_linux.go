@@ -1,4 +1,4 @@
-package netem
+package netrouter
 
 import (
 	"errors"
@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"causal.example/causal/internal/netem"
 )
 
 const (
@@ -65,7 +67,7 @@ func openDevice() (*os.File, error) {
 	err = errors.Join(
 		unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request),
 		writeSysctl("conf/"+deviceName+"/route_localnet", "1"),
-		runIP("link", "set", deviceName, "up", "mtu", strconv.Itoa(mtu), "txqueuelen", strconv.Itoa(deviceQueueLength)),
+		runIP("link", "set", deviceName, "up", "mtu", strconv.Itoa(netem.MaxPacketBytes), "txqueuelen", strconv.Itoa(deviceQueueLength)),
 		runIP("route", "add", routedPrefix.String(), "dev", deviceName, "src", "127.0.0.1"))
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
