@@ -1,4 +1,4 @@
-package chain_test
+package moves_test
 
 import (
 	"crypto/sha1"
