@@ -56,6 +56,9 @@ Bytes are in percent of the files' size. Client figures are for `submit` / `lock
 The first run of eb6fd39c had 218 wrong answers. All were the driver's: `crunch` sent the push option `land`, which that release refuses.
 The driver now omits the option once a server calls it unknown.
 
+A `causald dev` with 30 cache replicas was not ready after 90 s, while the load rose from 200 to 800. Its logs were not kept, so the cause is unknown.
+With 7, which uses the second address, it was ready in 12 s, and an object pushed to one cache was cloned from another.
+
 ## Not yet run: scale `studio`
 
 ```sh
@@ -65,3 +68,6 @@ causal-bench assets --scale studio --packet-links bbr --loss 0.1 --causald EB6FD
 
 By arithmetic, each needs about 200 GB in `TMPDIR`: one version of all files is 9 GiB, which three replicas keep twice and each team's three clones twice, and the small objects take 18 GB.
 `--asset-files 8 --large-asset-bytes 134217728 --small-objects 100000` should fit in 20 GB beside the repository, but is not the workload of the targets.
+
+Loading 20,000 small objects took 32, 44 and 68 s at a load of 130 to 390, the 44 with 200 users in place of one. At those rates 1M take 30 to 60 minutes, and `--cache-dir` does not keep them.
+`--packet-links bbr` was run only with files of up to 8 MB, and no run had a file over 48 MiB.
