@@ -23,13 +23,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/relay"
 	"causal.example/causal/internal/testing/bench/repogen"
 	"causal.example/causal/internal/testing/bench/report"
 	"causal.example/causal/internal/testing/bench/subprocess"
+	"causal.example/causal/internal/testing/netrouter"
 )
 
 // options holds the flags.
@@ -39,7 +39,7 @@ type options struct {
 	scaleName   string
 	seed        uint64
 	roundTrips  string
-	linkOptions netem.Options
+	linkOptions netrouter.Options
 	// linkArguments are the flags of linkOptions, for causal-bench.
 	linkArguments  []string
 	coreCount      int

@@ -20,7 +20,6 @@ func (l *Link) SendPacket(byteCount int, isUDP bool, deliver func()) {
 	}
 }
 
-// admitPacketLocked charges the link for a packet. Arrivals never decrease, so jitter reorders nothing.
 // Burst sends several packets while it holds the mutex of its Link.
 type Burst struct{ link *Link }
 
@@ -43,6 +42,7 @@ func (b Burst) QueueDelivery(arrival time.Time, deliver func()) {
 // End releases the link.
 func (b Burst) End() { b.link.mutex.Unlock() }
 
+// admitPacketLocked charges the link for a packet. Arrivals never decrease, so jitter reorders nothing.
 func (l *Link) admitPacketLocked(byteCount int, isUDP bool) (arrival time.Time, isDelivered bool) {
 	c := &l.conditions
 	isTooLarge := c.MTU > 0 && byteCount > c.MTU
