@@ -57,7 +57,8 @@ The first run of eb6fd39c had 218 wrong answers. All were the driver's: `crunch`
 The driver now omits the option once a server calls it unknown.
 
 A `causald dev` with 30 cache replicas was not ready after 90 s, while the load rose from 200 to 800. Its logs were not kept, so the cause is unknown.
-With 7, which uses the second address, it was ready in 12 s, and an object pushed to one cache was cloned from another.
+A second attempt, at a load of 120, was ready in 17 s, and an object pushed to one cache was cloned from another.
+Those 33 nearly idle replicas had 34 GiB resident and had used 262 s of CPU after 23 s. Ten replicas had 1.8 GiB and 20 s. That growth is not explained.
 
 ## Not yet run: scale `studio`
 
