@@ -376,3 +376,14 @@ build. They were not diagnosed, and may only have taken another path.
 
 **A second reading.** Someone who did not write them read the oracle's changes for seeds 9500011, 9800014 and 9800059. Each accepts only what the simulated user chose by a printed option,
 or a delete whose edits an earlier consent had covered. None was run against a faulty program.
+
+## Seeds from 9900000, on the rebuilt client
+
+100 seeds of 120 steps ran on `f13bd590`, 20 at a time, in about 7 minutes. 98 passed. Both failures also occur with the client from before the rebuild.
+
+| Seed | Fault of the product | Change |
+|---|---|---|
+| 9900023 | A carry brought related files, which were then retracted. `submit` compares with the shared base and saw them. It advised a `rescue` without paths, which compares with the last carry and saw nothing | A submit that publishes a carry names the files in that advice |
+| 9900081 | Open. A rescued move of a retracted source was restored and pushed as a new file, so no link connects it to the asset. After its retract, a `restore` on `main` wrote it beside the asset's first path | `open/restore-of-a-version-whose-move-has-no-link`. No fix was tried. The first `restore` knows the sources, and would have to ask or record them |
+
+The open script of seed 9800074 passes now: see [the last known wrong answers](last-known-wrong-answers.md).

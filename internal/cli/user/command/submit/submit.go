@@ -380,8 +380,7 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 	// The server's text is complete without these facts.
 	reports, _ := s.checkSubmission(ctx, submitted)
 	isUnpushed, _ := filestate.FindUnpushedFiles(ctx, s.repo, s.repo.Branch)
-	var paths []string
-	hasUnpushableEdit := false
+	var paths, unpushablePaths []string
 	for _, report := range reports {
 		// No lock makes a merge that discards an edit pushable, and --overwrite may have allowed it already.
 		isOnlyDiscarding := report.DiscardsEdit && !report.IsUnpushableEdit() && lockset.IsOwnLock(s.server, report.Lock)
@@ -390,7 +389,7 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 		}
 		file := &api.Refusal{Code: api.CodeNoLock, Path: report.Path, Message: explain.FormatName(report.Path) + " is not locked."}
 		if report.IsUnpushableEdit() {
-			file, hasUnpushableEdit = report.RefuseUnpushableEdit(), true
+			file, unpushablePaths = report.RefuseUnpushableEdit(), append(unpushablePaths, report.Path)
 		}
 		result.Files, paths = append(result.Files, file), append(paths, report.Path)
 	}
@@ -398,8 +397,12 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 		first := result.Files[0]
 		result.Path, result.Lock, result.MissingRevision = first.Path, first.Lock, first.MissingRevision
 	}
-	if hasUnpushableEdit {
-		return refusal.AddCommonRemedy(err, advice.NewRemedy("Save the edits that cannot land", advice.Run("git causal rescue")))
+	if len(unpushablePaths) > 0 {
+		// A rescue without paths examines the changes since the last carry, so it selects no file that came with a carry.
+		if len(submitted.IsPublished) == 0 {
+			unpushablePaths = nil
+		}
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Save the edits that cannot land", advice.Run("git causal rescue", unpushablePaths...)))
 	}
 	return refusal.AddCommonRemedy(err, advice.NewRemedy("Lock them all", advice.Run("git causal lock", paths...)))
 }
