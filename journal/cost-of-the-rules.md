@@ -35,7 +35,7 @@ No run had a wrong answer. Old 3 is void, because the link emulator was 6.9 ms l
 
 Medians and cores show no cost. **The tail is undecided.** The host stole more from each old run than from its new one, so the lower new figures are no gain.
 On an earlier day, with 0.4 to 0.7% stolen, `eb6fd39c` had a grant p99 of 122 to 139 ms in c and 99 to 108 ms in b. The new build has 160 to 167 and 118 to 126 ms at a like share.
-Those runs did not alternate with these, so they neither prove nor exclude a regression of 20 to 40 ms. The next step is to alternate both builds on a quiet host.
+Those runs did not alternate with these, so they neither prove nor exclude a regression of 20 to 40 ms. The next step is to alternate both builds on a quiet host. [That was done later](grant-path.md#the-rules-did-cost-time).
 
 `crunch --duration 15s` ran after each new run, with no old run beside it and no wrong answer:
 
