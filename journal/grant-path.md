@@ -4,7 +4,8 @@
 
 The grant p99 in the worst office under `mixed` was 119 to 227 ms, against a target of 91. All runs here are
 `causal-bench mixed --scale studio --packet-links bbr --loss 0.1 --stages` on an idle 32-core machine. Unless stated, a row is **one run** with
-temporary switches, so it shows a direction and no more. [Where the time goes](where-the-time-goes.md) has the alternating runs of the result.
+temporary switches, so it shows a direction and no more. The runs with less pacing or fewer processors, except the 114 and the 121, were later periods on one cluster. Such a period
+is slower by itself: without any switch, one had a p99 of 359 ms and 4.0 cores at the leader. [Where the time goes](where-the-time-goes.md) has the alternating runs of the result.
 
 ## The rules did cost time
 
@@ -23,17 +24,17 @@ The apply takes under a tenth of a core on average, but it is serial. The likely
 
 | Change | Result | Kept |
 |---|---|---|
-| Collect early while the load is below its average | p99 342 without, 123 with. The run without also stalled outside collections, so that overstates the gain. Over all later runs, 13 to 42% of the slowest grants overlap a mark phase | Yes |
+| Collect early while the load is below its average | p99 342 without, 123 with. The run without also stalled outside collections, so that overstates the gain. In the later runs with 32 processors, 15 to 23% of the slowest grants overlap a mark phase | Yes |
 | Kernel time slices of 0.3 ms | Mean excess of a grant inside a collection: 26 ms without, 19 and 23 with. Before early collections, p99 257 without and 175 with, at 2.7 and 0.3% stolen. Cores at c were 4.0 without and 4.5 with, and 4.4 in other runs without | Yes, on weak evidence |
 | 6 or 8 processors during a mark phase | Marks take twice as long. p99 233, 299 and 256. With early collections, 114 with 8, 121 with 12, and 684 with 10, when a burst began during one | No |
 | 12 processors throughout | p99 412, at 8.5% stolen | No |
-| No pacing timer | Median 0.3 to 1.3 ms lower, p90 7 to 9 ms higher, and 0.7 to 1.3 cores more at the leader and at c | No |
-| Pacing of 0.25 ms | The same median as with 1 ms, and 1.1 cores more at c | No |
+| No pacing timer | The three paced stages fall from 1.9 to 0.4 ms at the median, with no visible gain in the tail. The leader used 4.4 to 4.7 cores, against 4.0 | No |
+| Pacing of 0.25 ms | The same median as with 1 ms, and 4.8 cores at the leader | No |
 | Short transfers keep to 92% of the measured capacity | In the simulation, the messages' p99 delay beside transfers of 24 MiB falls from 3.75 to 1.25 ms, and a transfer takes 356 ms against 355. On emulated links no gain is visible | Yes |
 | A socket for urgent datagrams, and coalesced reads | Not measured by itself. The receive stage outside collections is 1.2–2.1 ms in the slowest 1%, against 1.9–2.3 | Yes |
 | Objects reach the device in pieces of 512 KiB | Not measured by itself. The sync there is 1.4–3.2 ms, against 2.3–3.8 | Yes |
 
-The wrong guess was that pacing only costs time. A burst uses 7 of the 8 cores, so the CPU time of more messages lengthens the tail by more than the timer does.
+The wrong guess was that pacing only costs time. It also saves CPU time, and a burst uses 7 of the 8 cores. Removing it deserves another run now that collections no longer hide 1.5 ms.
 The number of mark workers cannot be set apart from that of the processors: it is fixed when a cycle starts, and `GOMAXPROCS` waits for the cycle's end.
 
 ## What remains
