@@ -36,3 +36,9 @@ has the same id. The cost of the chosen rule is that a file that is really gone 
 - An object above a cache's size is fetched whole for each range request that shares no running fetch.
 - A range that is read from a stored copy, or from a peer at a full disk, is not verified. Git LFS and `git causal` hash the result.
 - The order of repair and the memory limit of the codecs were only read. Bases of another repository and prefixes of another user already had tests.
+
+## A later find of the fault test
+
+`TestCacheEvictionAndLostDisks` failed "a cut-off replica refuses at once" in one run: two pushes took 2.5 s at the cache replica. It answered the batch, refused the transfer as
+`unavailable`, and the client's resumption repeated that with backoff. Only one edit in 64 takes that path, so earlier runs had missed it.
+A cache replica without a majority now refuses the batch as `no_quorum`, on which clients fail over. The test is unchanged.

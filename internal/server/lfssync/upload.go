@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/lfslocal"
@@ -105,6 +106,10 @@ func (u *Uploader) ListNeededUploads(ctx context.Context, repository string, obj
 		// If too few voters have answered, a record stands for the copies, unless it comes from a backup.
 		isProven := recorded[index] == objects[index] && !isRestoring[remoteIndex]
 		isNeeded[index] = !isEnough(search.Copies[remoteIndex]) && (isConclusive || !isProven)
+	}
+	// UploadLFS would refuse each one. A client repeats a refused transfer for seconds, but fails over from a refused batch.
+	if u.local.IsCache() && !current.HasQuorum && slices.Contains(isNeeded, true) {
+		return nil, api.Refusef(api.CodeNoQuorum, "This cache replica cannot reach a majority, so it takes no upload. Use another replica.")
 	}
 	return isNeeded, err
 }

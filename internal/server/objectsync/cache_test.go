@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/objectsync/objectsynctest"
@@ -65,6 +66,8 @@ func TestUploadThroughACacheIsAcknowledgedOnlyWhenItIsDurableAtTheVoters(t *test
 	}
 	cache.IsCutOff.Store(true)
 	require.ErrorIs(t, cache.Upload(object), consensus.ErrNoQuorum)
+	_, err := cache.LFS.ListNeededUploads(t.Context(), objecttest.Repository, []blobstore.Object{object.Object})
+	require.Equal(t, api.CodeNoQuorum, api.GetCode(err))
 	cache.IsCutOff.Store(false)
 	cluster.B.Store.IsDown.Store(true)
 	require.ErrorIs(t, uploadInBulk(), peerset.ErrUnavailable)
