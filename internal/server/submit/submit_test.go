@@ -156,13 +156,26 @@ func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
 		}
 	}
 	var submits sync.WaitGroup
+	var carryOutput string
+	var carryError error
 	for _, commit := range []string{unrelated, carry, stale} {
-		submits.Go(func() { _, _ = alice.TryRun("git", "push", "--no-verify", "origin", commit+":refs/for/main") }) // One may be refused.
+		submits.Go(func() {
+			if output, err := alice.TryRun("git", "push", "--no-verify", "origin", commit+":refs/for/main"); commit == carry {
+				carryOutput, carryError = output, err
+			}
+		})
 		time.Sleep(60 * time.Millisecond)
 	}
 	submits.Wait()
 	alice.RunGit("fetch")
 	carried := alice.RunGit("rev-list", "--grep", revert, "origin/main")
+	if carryError != nil {
+		// The stale submit has overtaken the carry, whose merge would then keep the older link.
+		require.Contains(t, carryOutput, "[remote rejected]")
+		require.Empty(t, carried)
+		alice.RunGit("merge-base", "--is-ancestor", stale, "origin/main")
+		return
+	}
 	if carried == "" || alice.RunGit("rev-list", carried+"..origin/main", "--", repotest.HarborMap) != "" {
 		t.Errorf("expected main to have the carry, and after it no return to the content of %s:\n%s", edit, alice.RunGit("log", "--stat", "origin/main"))
 	}
