@@ -13,6 +13,7 @@ import (
 	"os"
 	"strings"
 	"testing/iotest"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -26,6 +27,8 @@ const (
 	sharedSize, ownSize = 1 << 20, 128 << 10
 	// cutDistance is how many bytes before its end a transfer is cut. The receiver then has the shared part.
 	cutDistance = ownSize / 2
+	// largeUploadTimeout limits all attempts of one large asset's upload.
+	largeUploadTimeout = 5 * time.Second
 )
 
 // asset is an LFS object with its pointer file. Its content follows from text and isLarge.
@@ -83,6 +86,21 @@ func (a asset) upload(ctx context.Context, replicaClient *client.Client) error {
 	return observer.checkResult(replicaClient.Upload(ctx, transfer, content))
 }
 
+// uploadAhead sends a large asset before its push, and returns only a wrong answer. The encoding and the pause after
+// the cut are the client's time, which must not count toward the replica's refusal. The push repeats a failed upload plainly.
+func (s *session) uploadAhead(large asset) error {
+	ctx, cancel := context.WithTimeout(context.Background(), largeUploadTimeout)
+	defer cancel()
+	err := large.upload(ctx, s.getClient())
+	if err == nil {
+		s.lastLargeAsset.Store(&asset{text: large.text, isLarge: true, object: large.object})
+	}
+	if !errors.Is(err, errWrongTransfer) {
+		return nil
+	}
+	return err
+}
+
 // download verifies the replica's copy of the asset.
 func (a asset) download(ctx context.Context, replicaClient *client.Client, scratchDirectory string) error {
 	if err := replicaClient.DownloadObject(ctx, a.object, io.Discard); err != nil || !a.isLarge {
@@ -119,8 +137,16 @@ type cutTransfer struct {
 	violation error
 }
 
+// errWrongTransfer wraps the violation of a cutTransfer.
+var errWrongTransfer = errors.New("wrong answer to a transfer")
+
 // checkResult returns the transfer's violation, or else err, its result.
-func (c *cutTransfer) checkResult(err error) error { return cmp.Or(c.violation, err) }
+func (c *cutTransfer) checkResult(err error) error {
+	if c.violation != nil {
+		return fmt.Errorf("%w: %w", errWrongTransfer, c.violation)
+	}
+	return err
+}
 
 // cuttingTransport breaks the first attempt of a transfer under a context with cutKey.
 type cuttingTransport struct{ http.RoundTripper }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"regexp"
@@ -37,14 +38,19 @@ type change struct {
 	pack    repogen.Pack
 	files   []history.File
 	// asset is the LFS object that an edit adds.
-	asset     *asset
-	hasUnlock bool
+	asset *asset
+	// uploadViolation is the wrong answer that a large asset's upload got.
+	uploadViolation error
+	hasUnlock       bool
 }
 
 // newEdit returns a child of parent that gives a file new content.
 func (s *session) newEdit(parent commit, path string) *change {
 	id := s.newID()
 	edit := &change{asset: new(s.newEditedAsset(id))}
+	if edit.asset.isLarge {
+		edit.uploadViolation = s.uploadAhead(*edit.asset)
+	}
 	blob := edit.pack.AddBlob(edit.asset.pointer)
 	s.objects.Store(blob.String(), *edit.asset)
 	edits := []repogen.Edit{{Path: path, Blob: blob}}
@@ -84,9 +90,9 @@ func (s *session) newPushRequest(kind history.Kind, name string, oldTip oid.ID, 
 	}
 	return request{template, func(ctx context.Context, operation *history.Operation) error {
 		if change.asset != nil {
-			err := change.asset.upload(ctx, s.getClient())
-			if err == nil && change.asset.isLarge {
-				s.lastLargeAsset.Store(&asset{text: change.asset.text, isLarge: true, object: change.asset.object})
+			err := change.uploadViolation
+			if err == nil {
+				err = s.getClient().UploadObject(ctx, change.asset.object, bytes.NewReader(change.asset.generateContent()))
 			}
 			if operation.UploadEnd = s.GetTime(); err != nil {
 				if code := api.GetCode(err); code == api.CodeOutcomeUnknown {
