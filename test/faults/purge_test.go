@@ -118,15 +118,7 @@ func TestPurgesUnderFaults(t *testing.T) {
 			for index := range purgedCount {
 				content := formatVersion("leaked", index)
 				object := client.HashObject(content)
-				// A replica that has not applied the tombstone yet can find no copy, and says that.
-				testcluster.WaitUntil(t, "replica "+name+" calls "+object.OID+" purged", func() bool {
-					err := server.DownloadObject(t.Context(), object, io.Discard)
-					require.Error(t, err, "replica %s served a purged object", name)
-					if api.GetCode(err) != api.CodePurged {
-						t.Logf("replica %s, purge %d of %d: %v", name, index, purgedCount, err)
-					}
-					return api.GetCode(err) == api.CodePurged
-				})
+				testcluster.RequireCode(t, server.DownloadObject(t.Context(), object, io.Discard), api.CodePurged)
 				testcluster.RequireCode(t, server.UploadObject(t.Context(), object, bytes.NewReader(content)), api.CodePurged)
 				pattern := filepath.Join("lfs", "objects", repository.Name+"*", "*", object.OID)
 				testcluster.WaitUntil(t, "replica "+name+" has deleted "+object.OID, func() bool {

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -50,9 +51,10 @@ type tableFilter struct {
 	missCount atomic.Int64
 }
 
-// isPointRead is false for the tables that only scans read from Pebble. No Key names their records.
+// isPointRead is false for the tables that only scans read from Pebble. No Key names their records. They are listed
+// one by one, so that merges update the cache and the filter of any new table.
 func isPointRead(table byte) bool {
-	return table >= tableResidentEnd && table < tableOutcome && table != tableChange
+	return table >= tableResidentEnd && !slices.Contains([]byte{tableChange, tableOutcome, tableOutbox}, table)
 }
 
 // mayContain reports false only if the base of view has no key in the group of key.

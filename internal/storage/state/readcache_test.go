@@ -48,6 +48,8 @@ var cacheTestRecords = map[string]cacheTestRecord{
 	"file":     newPointRecord(func(name string) Key[File] { return getTestFile(name).Record() }),
 	"marker":   newPointRecord(testKeys.ReplayedPush),
 	"resident": newPointRecord(testKeys.Branch),
+	"group":    newPointRecord(GroupKey),
+	"purge":    newPointRecord(func(name string) Key[Tombstone] { return testKeys.Tombstone([32]byte{name[0]}) }),
 	"anchor": newGroupRecord(
 		func(name string) Key[oid.ID] { return getTestFile(name).Anchor(0, oid.ID{1}) },
 		func(name string) Range[oid.ID] { return getTestFile(name).Anchors(0) }),
