@@ -1,5 +1,5 @@
 // Command git-causal locks, submits and rescues unmergeable files. Git runs it
-// as "git causal". See docs/artists.md.
+// as "git causal". See docs/client.md.
 package main
 
 import (

@@ -15,7 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
-// Exit codes, which docs/artists.md lists.
+// Exit codes, which docs/client.md lists.
 const (
 	ExitSuccess        = 0
 	exitFailure        = 1
