@@ -91,9 +91,8 @@ func runFaultsOn(t *testing.T, clusterOptions testcluster.Options, options fault
 	applyLinkOptions(t, cluster)
 	options.Manifest, err = devcluster.ReadManifest(directory)
 	require.NoError(t, err)
-	shell := testcluster.NewShell(t)
-	options.Restore = func(ctx context.Context, snapshot string) error {
-		return restoreCluster(ctx, cluster, shell, options.BackupDirectory, snapshot)
+	if options.BackupDirectory != "" {
+		configureRestore(t, cluster, &options, clusterOptions.CacheCount > 0)
 	}
 	var summary strings.Builder
 	options.HistoryPath, options.Seed, options.Output = filepath.Join(directory, "history.jsonl"), *seedFlag, &summary

@@ -24,15 +24,16 @@ func (w *Workload) auditReplicas(ctx context.Context) error {
 	for key := range w.usedFiles.Range {
 		files = append(files, key.(fileKey))
 	}
-	err := load.RunConcurrently(ctx, len(w.replicas), len(w.replicas), func(ctx context.Context, index int) error {
+	return load.RunConcurrently(ctx, len(w.replicas), len(w.replicas), func(ctx context.Context, index int) error {
 		if err := w.auditReplica(ctx, index, files); err != nil {
 			return fmt.Errorf("replica %s: %w", w.replicas[index].name, err)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// verifyCluster fails if the cluster's own verification finds a problem. A pending restore is one.
+func (w *Workload) verifyCluster(ctx context.Context) error {
 	report, err := w.admin.clients[0].Verify(ctx, api.VerifyRequest{})
 	if err == nil && len(report.Problems) > 0 {
 		return fmt.Errorf("the cluster's own verification reports: %s", strings.Join(report.Problems, "; "))

@@ -48,7 +48,8 @@ func (s *session) takeBackups(ctx context.Context) (backups []*history.Operation
 }
 
 // auditRestore has the cluster restored from the middle one of backups. It audits
-// every replica again, and then uses a cursor and the lock ids from before the restore.
+// every replica again, uses a cursor and the lock ids from before the restore, and has the cluster verify
+// itself once the restore has copied everything.
 func (w *Workload) auditRestore(ctx context.Context, backups []*history.Operation) error {
 	if len(backups) == 0 {
 		return errors.New("no backup was completed")
@@ -81,6 +82,25 @@ func (w *Workload) auditRestore(ctx context.Context, backups []*history.Operatio
 		}
 		if changes.Reset {
 			restore.ResetReplicas = append(restore.ResetReplicas, replica.name)
+		}
+	}
+	if w.options.ResumeRestore != nil {
+		if err := w.options.ResumeRestore(ctx); err != nil {
+			return err
+		}
+	}
+	if err := load.WaitUntil(ctx, restoreTimeout, func() error { return w.checkRestoreFinished(ctx) }); err != nil {
+		return fmt.Errorf("the restore did not finish within %v: %w", restoreTimeout, err)
+	}
+	return w.verifyCluster(ctx)
+}
+
+func (w *Workload) checkRestoreFinished(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for index, replica := range w.replicas {
+		if value, err := w.readMetric(ctx, index, "causal_restore_is_pending"); err != nil || value != 0 {
+			return errors.Join(fmt.Errorf("replica %s is not known to have finished", replica.name), err)
 		}
 	}
 	return nil

@@ -82,6 +82,9 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err := w.auditReplicas(ctx); err != nil {
 		return fmt.Errorf("audit the replicas: %w", err)
 	}
+	if err := w.verifyCluster(ctx); err != nil {
+		return err
+	}
 	if err := w.readUntilUnlocked(ctx, slices.Concat(unknownPaths...)); err != nil {
 		return fmt.Errorf("read the files of unknown lock requests: %w", err)
 	}

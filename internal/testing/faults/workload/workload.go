@@ -59,6 +59,9 @@ type Options struct {
 	BackupDirectory string
 	// Restore replaces the cluster by a snapshot in BackupDirectory. It may return before that is complete.
 	Restore func(ctx context.Context, snapshot string) error
+	// ResumeRestore, if set, is called after the audit of the restored cluster. Until then, Restore may withhold
+	// a part of the backup, so that the audit meets a restore that is still copying.
+	ResumeRestore func(ctx context.Context) error
 }
 
 // Workload is a new repository with its users, in a running cluster.
