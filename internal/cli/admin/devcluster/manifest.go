@@ -18,8 +18,8 @@ import (
 // cluster is ready.
 const ManifestName = "cluster.json"
 
-// ShellScriptName is the script beside it that sets ALICE_URL and the like, and adds
-// the directory of Options.Executable, which also has git-causal, to PATH.
+// ShellScriptName is the script beside it that sets ALICE_URL and the like, points the administration
+// commands at the cluster, and adds the directory of Options.Executable, which also has git-causal, to PATH.
 const ShellScriptName = "urls.sh"
 
 // Manifest tells other programs how to use a running cluster.
@@ -52,6 +52,7 @@ func (c *Cluster) writeManifest() error {
 		})
 	}
 	script := fmt.Appendf(nil, "export PATH=%s:\"$PATH\"\n", shellescape.Quote(filepath.Dir(c.options.Executable)))
+	script = fmt.Appendf(script, "export CAUSAL_SERVER=%s CAUSAL_USER=%s CAUSAL_TOKEN=%s\n", c.Replicas[0].URL, AdminName, c.Tokens[AdminName])
 	for _, user := range WriterNames {
 		script = fmt.Appendf(script, "%s_URL=%s\n", strings.ToUpper(user), c.GetCloneURL(user))
 	}
