@@ -80,3 +80,13 @@ func TestSharedCloneGetsGroupWritableLFSDirectories(t *testing.T) {
 		require.Equal(t, expected, info.Mode().Perm(), path)
 	}
 }
+
+func TestRecordsOfASharedCloneAreGroupWritableWithAnyUmask(t *testing.T) {
+	alice := startSingleReplicaStudio(t).join("alice", "a")
+	alice.Run("sh", "-c", "git init --quiet --shared=group && chmod -R g+rwX .git && rm -rf .git/causal*")
+
+	alice.Run("sh", "-c", "umask 077 && git causal lock "+harbor+" && echo v1 > "+harbor+" && git causal submit -m Edit && git causal status")
+
+	require.FileExists(t, alice.GetPath(".git/causal/ledger.json.lock"))
+	require.Empty(t, alice.Run("sh", "-c", "find .git/causal* ! -perm -g=rw -o -type d ! -perm -g=x"))
+}

@@ -42,6 +42,7 @@ func Rename(source, destination string) error {
 }
 
 // WriteFile is like os.WriteFile, except that path has either its old or its new content at all times, also after a crash.
+// A new file gets those bits of mode that its directory has, whatever the umask.
 func WriteFile(path string, content []byte, mode fs.FileMode) (err error) {
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text()[:12]+".tmp")
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
@@ -55,6 +56,8 @@ func WriteFile(path string, content []byte, mode fs.FileMode) (err error) {
 	}()
 	if existing, err := os.Stat(path); err == nil && existing.Mode().IsRegular() {
 		_ = file.Chmod(existing.Mode().Perm()) // Some file systems, such as exFAT, have no modes.
+	} else {
+		inheritMode(temporaryPath, mode)
 	}
 	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -156,7 +156,7 @@ func (s Store) writeRecord(files []File) (recordID string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := os.MkdirAll(s.getDirectory(), 0o777); err != nil {
+	if err := atomicfile.CreateDirectory(s.getDirectory()); err != nil {
 		return "", err
 	}
 	s.deleteExpiredRecords()

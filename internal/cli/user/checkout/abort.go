@@ -421,7 +421,7 @@ func saveWorkingFiles(repo *gitrepo.Repository, directory string, paths []string
 		source, destination := repo.GetAbsolutePath(path), filepath.Join(directory, strconv.Itoa(index))
 		// On some systems, a hard link follows a symbolic one.
 		if _, linkError := os.Readlink(source); linkError == nil || os.Link(source, destination) != nil {
-			if err := copyFile(source, destination); err != nil {
+			if err := copyFile(source, destination, 0); err != nil {
 				return nil, err
 			}
 		}

@@ -115,7 +115,7 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 			return &BlockedError{Paths: []string{file.Path}, IsDirectory: true}
 		}
 	}
-	written, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path)
+	written, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path, file.getCreationMode())
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,8 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 }
 
 // moveIntoWorkingTree returns a *BlockedError if path exists, or if one of its parents is no directory.
-func (i *fileInstaller) moveIntoWorkingTree(source, path string) (fs.FileInfo, error) {
+// creationMode is zero for a file that keeps its permissions. Any other file gets those of a file created at path with that mode.
+func (i *fileInstaller) moveIntoWorkingTree(source, path string, creationMode fs.FileMode) (fs.FileInfo, error) {
 	if parent := i.repo.GetWorktree().FindNonDirectoryParent(path); parent != "" {
 		return nil, &BlockedError{Paths: []string{parent}}
 	}
@@ -141,18 +142,28 @@ func (i *fileInstaller) moveIntoWorkingTree(source, path string) (fs.FileInfo, e
 		return nil, err
 	}
 	info, err := os.Lstat(source)
-	// Unlike a rename, a link never replaces a file. Some file systems have none.
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().IsRegular() && os.Link(source, destination) == nil {
+	needsCopy := creationMode != 0 && readInheritance(filepath.Dir(source)) != readInheritance(filepath.Dir(destination))
+	// Unlike a rename, a link never replaces a file. Some file systems have none.
+	if !needsCopy && info.Mode().IsRegular() && os.Link(source, destination) == nil {
 		_ = os.Remove(source) // If the removal of the temporary tree does it, Git only reads the file once more.
 		return info, nil
 	}
 	if _, err := os.Lstat(destination); err == nil {
 		return nil, &BlockedError{Paths: []string{path}}
 	}
+	if needsCopy {
+		return moveByCopy(source, destination, creationMode)
+	}
 	return moveFile(source, destination)
+}
+
+// inheritance is what a new file gets from its directory. A link or a rename keeps that of the file's first directory.
+type inheritance struct {
+	groupID    int
+	defaultACL string
 }
 
 // rollBack keeps each file that was saved since installFiles began.
@@ -169,7 +180,7 @@ func (i *fileInstaller) rollBack() (err error) {
 		if position >= replacedCount && moved.verify() == nil {
 			continue
 		}
-		if _, moveError := i.moveIntoWorkingTree(moved.location, moved.path); moveError != nil && !i.repo.IsOnDisk(moved.path) {
+		if _, moveError := i.moveIntoWorkingTree(moved.location, moved.path, 0); moveError != nil && !i.repo.IsOnDisk(moved.path) {
 			err = errors.Join(err, moveError)
 		}
 	}
@@ -215,11 +226,16 @@ func moveFile(source, destination string) (fs.FileInfo, error) {
 	if !errors.Is(err, gitrepo.ErrCrossDevice) {
 		return nil, err
 	}
+	return moveByCopy(source, destination, 0)
+}
+
+// moveByCopy is moveFile through a new file in the directory of destination. For creationMode, see copyFile.
+func moveByCopy(source, destination string, creationMode fs.FileMode) (fs.FileInfo, error) {
 	temporaryPath := filepath.Join(filepath.Dir(destination), "."+snapshot.WriteDirectoryName)
 	_ = os.Remove(temporaryPath) // Only a killed command leaves it.
 	defer os.Remove(temporaryPath)
 	original, err := os.Lstat(source)
-	if err := cmp.Or(err, copyFile(source, temporaryPath)); err != nil {
+	if err := cmp.Or(err, copyFile(source, temporaryPath, creationMode)); err != nil {
 		return nil, err
 	}
 	info, err := os.Lstat(source)
@@ -242,8 +258,9 @@ func renameWithoutReplacing(source, destination string) error {
 	})
 }
 
-// copyFile copies a regular file with its mode and modification time, a symbolic link or an empty directory.
-func copyFile(source, destination string) error {
+// copyFile copies a regular file with its modification time, a symbolic link or an empty directory.
+// The file is created with creationMode, or with the mode of source if that is zero.
+func copyFile(source, destination string, creationMode fs.FileMode) error {
 	if target, err := os.Readlink(source); err == nil {
 		return os.Symlink(target, destination)
 	}
@@ -259,7 +276,7 @@ func copyFile(source, destination string) error {
 	if info.IsDir() {
 		return os.Mkdir(destination, 0o777)
 	}
-	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, cmp.Or(creationMode, info.Mode().Perm()))
 	if err != nil {
 		return err
 	}

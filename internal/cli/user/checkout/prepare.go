@@ -36,6 +36,16 @@ type preparedFile struct {
 	// isLFS reports that the standard filter of Git LFS would write the file's content.
 	isLFS     bool
 	isWritten bool
+	// isCopy reports a file of treeWrite.sourcePaths.
+	isCopy bool
+}
+
+// getCreationMode returns the mode that Git passes to open(2) for the file, or zero if it is a copy or no regular file.
+func (f preparedFile) getCreationMode() os.FileMode {
+	if f.isCopy {
+		return 0
+	}
+	return map[object.Mode]os.FileMode{object.ModeFile: 0o666, object.ModeExecutable: 0o777}[f.Mode]
 }
 
 // prepareFiles writes the files of write to the empty tree destination. It copies LFS content from the
@@ -110,8 +120,8 @@ func describeFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrit
 	}
 	writesContent := write.needsContent || !snapshot.IsSmudgeLimited(repo)
 	for _, file := range write.files {
-		prepared := preparedFile{File: file}
-		if content := snapshot.ReadLocalPointer(repo, file.ID); file.Mode.IsRegular() && content != nil && write.sourcePaths[file.Path] == "" {
+		prepared := preparedFile{File: file, isCopy: write.sourcePaths[file.Path] != ""}
+		if content := snapshot.ReadLocalPointer(repo, file.ID); file.Mode.IsRegular() && content != nil && !prepared.isCopy {
 			conversion, err := findConversion(file.Path)
 			if err != nil {
 				return nil, nil, err
@@ -152,9 +162,9 @@ func writeWithoutGit(
 		return err
 	}
 	if source != "" {
-		return copyFile(source, absolutePath)
+		return copyFile(source, absolutePath, 0)
 	}
-	output, err := os.OpenFile(absolutePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, map[bool]os.FileMode{false: 0o666, true: 0o777}[file.Mode == object.ModeExecutable])
+	output, err := os.OpenFile(absolutePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, file.getCreationMode())
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 )
 
 // writePurgedFiles writes a placeholder for each of files whose object the server has purged, at which Git LFS would
@@ -28,14 +27,11 @@ func writePurgedFiles(repo *gitrepo.Repository, files []preparedFile, destinatio
 		if needsContent {
 			return fmt.Errorf("write %q: %w", file.Path, refusal)
 		}
-		path, mode := filepath.Join(destination.Root, filepath.FromSlash(file.Path)), os.FileMode(0o666)
-		if file.Mode == object.ModeExecutable {
-			mode = 0o777
-		}
+		path := filepath.Join(destination.Root, filepath.FromSlash(file.Path))
 		if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 			return err
 		}
-		if err := os.WriteFile(path, file.pointerFile, mode); err != nil {
+		if err := os.WriteFile(path, file.pointerFile, file.getCreationMode()); err != nil {
 			return err
 		}
 		if file.isLFS, file.isWritten = false, true; repo.ReportPlaceholder != nil {

@@ -6,9 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/notice"
@@ -51,7 +50,7 @@ func needsFirstSetup(repo *gitrepo.Repository) bool {
 // runFirstSetup holds a lock, because an editor starts several commands at once, and Git fails a concurrent write of its configuration.
 func runFirstSetup(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, directory string) error {
 	markerPath := filepath.Join(repo.CommonDirectory, unfinishedSetupName)
-	fileLock := flock.New(markerPath+".lock", flock.SetPermissions(0o666))
+	fileLock := atomicfile.NewLock(markerPath + ".lock")
 	if _, err := fileLock.TryLockContext(ctx, setupLockInterval); err != nil {
 		return err
 	}
@@ -63,7 +62,7 @@ func runFirstSetup(ctx context.Context, repo *gitrepo.Repository, server *connec
 	if !needsFirstSetup(current) {
 		return nil
 	}
-	if err := os.WriteFile(markerPath, nil, 0o666); err != nil {
+	if err := atomicfile.WriteFile(markerPath, nil, 0o666); err != nil {
 		return err
 	}
 	// A token that a script passes in the environment must not reach the disk unasked.

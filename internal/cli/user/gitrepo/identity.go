@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gofrs/flock"
-
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/worktree"
 )
@@ -131,7 +129,7 @@ func matchIdentity(current identityRecord) (identityRecord, []identityRecord, er
 // recordIdentity stores current with the id that it matches, or with a new one, and returns that id.
 func recordIdentity(current identityRecord) (string, error) {
 	// Concurrent first uses must agree on one id.
-	fileLock := flock.New(filepath.Join(current.GitDirectory, identityLockName), flock.SetPermissions(0o666))
+	fileLock := atomicfile.NewLock(filepath.Join(current.GitDirectory, identityLockName))
 	if err := fileLock.Lock(); err != nil {
 		return "", err
 	}

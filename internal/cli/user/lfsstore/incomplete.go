@@ -9,8 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
-
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/lfspointer"
 )
 
@@ -45,7 +44,7 @@ func (s Store) ReceiveObject(ctx context.Context, pointer lfspointer.Pointer, co
 	if err := s.createDirectories(filepath.Dir(path)); err != nil {
 		return err
 	}
-	lock := flock.New(path+lockSuffix, flock.SetPermissions(0o666))
+	lock := atomicfile.NewLock(path + lockSuffix)
 	if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
 		return err
 	}

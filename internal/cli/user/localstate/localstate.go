@@ -18,8 +18,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/gofrs/flock"
-
 	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
@@ -42,10 +40,10 @@ func NewStore(gitDirectory string) *Store {
 
 // withFileLock runs action while no other process or goroutine writes path.
 func (s *Store) withFileLock(path string, action func() error) error {
-	if err := os.MkdirAll(s.directory, 0o777); err != nil {
+	if err := atomicfile.CreateDirectory(s.directory); err != nil {
 		return err
 	}
-	fileLock := flock.New(path + ".lock")
+	fileLock := atomicfile.NewLock(path + ".lock")
 	if err := fileLock.Lock(); err != nil {
 		return fmt.Errorf("lock %s: %w", fileLock.Path(), err)
 	}
@@ -55,7 +53,7 @@ func (s *Store) withFileLock(path string, action func() error) error {
 
 // RunSingleRefresh runs refresh, unless another process is running one.
 func (s *Store) RunSingleRefresh(refresh func() error) error {
-	fileLock := flock.New(filepath.Join(s.directory, "refresh.lock"))
+	fileLock := atomicfile.NewLock(filepath.Join(s.directory, "refresh.lock"))
 	defer fileLock.Close()
 	if isLocked, err := fileLock.TryLock(); !isLocked {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 )
 
 const (
@@ -24,7 +25,7 @@ func (r *Remote) TrackDegradation(gitDirectory string) {
 
 func (r *Remote) recordDegradation(request *http.Request, response *http.Response) {
 	if r.degradedMarkerPath != "" && response.Header.Get(api.DegradedHeader) == "true" && strings.HasPrefix(request.URL.String(), r.ReplicaURLs[0]+"/") {
-		_ = os.WriteFile(r.degradedMarkerPath, nil, 0o666) // Without the marker, the next command asks the replica again.
+		_ = atomicfile.WriteFile(r.degradedMarkerPath, nil, 0o666) // Without the marker, the next command asks the replica again.
 	}
 }
 

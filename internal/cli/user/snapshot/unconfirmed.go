@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,7 +67,7 @@ func StorePathspecs(repo *gitrepo.Repository, paths []string) (string, error) {
 	content := ":(top,literal)" + strings.Join(paths, "\x00:(top,literal)") + "\x00"
 	directory := filepath.Join(repo.GitDirectory, "causal-pathspecs")
 	path := filepath.Join(directory, fmt.Sprintf("%.6x", sha256.Sum256([]byte(content))))
-	return filepath.ToSlash(path), errors.Join(os.MkdirAll(directory, 0o777), atomicfile.WriteFile(path, []byte(content), 0o666))
+	return filepath.ToSlash(path), errors.Join(atomicfile.CreateDirectory(directory), atomicfile.WriteFile(path, []byte(content), 0o666))
 }
 
 // ListRestoreObstacles returns the user's files that "git restore" of changes would destroy:

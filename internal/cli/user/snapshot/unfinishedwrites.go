@@ -26,7 +26,7 @@ const (
 
 // NewWriteLock returns the lock that a write of the working tree holds.
 func NewWriteLock(repo *gitrepo.Repository) *flock.Flock {
-	return flock.New(filepath.Join(repo.GitDirectory, writeLockName), flock.SetPermissions(0o666))
+	return atomicfile.NewLock(filepath.Join(repo.GitDirectory, writeLockName))
 }
 
 // ReadUnfinishedWrites returns the trees whose files a killed command may have partly installed.

@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gofrs/flock"
-
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
@@ -133,7 +131,7 @@ func addEditsOfOtherWorktrees(repo *gitrepo.Repository, versions unmaterializedV
 // updateUnmaterializedVersions runs change under a lock, and stores its changes.
 func updateUnmaterializedVersions(repo *gitrepo.Repository, change func(unmaterializedVersions) error) error {
 	path := filepath.Join(repo.GitDirectory, unmaterializedName)
-	fileLock := flock.New(path+".lock", flock.SetPermissions(0o666))
+	fileLock := atomicfile.NewLock(path + ".lock")
 	if err := fileLock.Lock(); err != nil {
 		return err
 	}
@@ -151,7 +149,7 @@ func updateUnmaterializedVersions(repo *gitrepo.Repository, change func(unmateri
 		return err
 	}
 	if copyPath := getUnmaterializedCopyPath(repo); copyPath != "" {
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(copyPath), 0o777), atomicfile.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
+		if err := cmp.Or(atomicfile.CreateDirectory(filepath.Dir(copyPath)), atomicfile.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
 			return err
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/git/oid"
@@ -50,7 +48,7 @@ func (w Worktree) SnapshotIndex() error {
 		return nil
 	}
 	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
-	fileLock := flock.New(snapshotPath+".lock", flock.SetPermissions(0o666))
+	fileLock := atomicfile.NewLock(snapshotPath + ".lock")
 	if err := fileLock.Lock(); err != nil {
 		return err
 	}
@@ -92,7 +90,7 @@ func linkOrCopyFile(source, destination string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(destination, content, 0o666)
+	return atomicfile.WriteFile(destination, content, 0o666)
 }
 
 // IsSameFile reports whether both paths exist and name one file or directory.
