@@ -177,19 +177,27 @@ func TestEndpointWithoutUDPUsesTCPInBothRoles(t *testing.T) {
 	}
 }
 
+// Which carrier wins depends on measured rates, and so here on the CPU time that the proxy gets.
+// TestTransferMovesToTCPWhileUDPIsThrottledOrLossy checks the shares of the carriers in virtual time.
 func TestConnMovesToTCPWhileUDPIsThrottledOrLossy(t *testing.T) {
 	for name, conditions := range map[string]netem.Conditions{
-		"throttled": {Delay: 20 * time.Millisecond, UDPPacketsPerSecond: 300},
+		// This rate is below the minRate of bulkLimiter, so a sender that lacks CPU time exceeds it too.
+		"throttled": {Delay: 20 * time.Millisecond, UDPPacketsPerSecond: 60},
 		"lossy":     {Delay: 20 * time.Millisecond, UDPLossRate: 0.3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			link := newTestLink(t, conditions)
 			dialed, accepted := link.connect(wan.Bulk)
-			transferUntil(t, dialed, accepted, func() bool { return link.dialerPath.GetStatistics().UDPBytes > 0 })
-			requireTransfer(t, dialed, accepted, generateBytes(8<<20))
-			statistics := link.dialerPath.GetStatistics()
-			require.Greater(t, statistics.TCPBytes, statistics.UDPBytes)
+			content, path := generateBytes(500_000), link.dialerPath
+			// The chooser prefers TCP only after losses on UDP. Unanswered pings do not set that preference.
+			for deadline, hasUsedOnlyTCP := time.Now().Add(2*testTimeout), false; !hasUsedOnlyTCP; {
+				require.True(t, time.Now().Before(deadline), "no transfer ran while the path preferred TCP")
+				wasTCPPreferred, before := path.PrefersTCP(wan.Bulk), path.GetStatistics()
+				requireTransfer(t, dialed, accepted, content)
+				after := path.GetStatistics()
+				hasUsedOnlyTCP = wasTCPPreferred && after.UDPBytes == before.UDPBytes && after.TCPBytes > before.TCPBytes+uint64(len(content))
+			}
 		})
 	}
 }

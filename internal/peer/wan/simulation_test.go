@@ -24,6 +24,8 @@ type linkModel struct {
 	isPoliced bool
 	// foreignQueueDelay is the queue that other traffic keeps filled.
 	foreignQueueDelay time.Duration
+	// udpLossRate and udpPacketsPerSecond, unless 0, drop only the packets that are not sent over TCP.
+	udpLossRate, udpPacketsPerSecond float64
 }
 
 var officeLink = linkModel{delay: 40 * time.Millisecond, rate: 125e6, maxQueueDelay: 100 * time.Millisecond, burstLength: 1}
@@ -31,6 +33,7 @@ var officeLink = linkModel{delay: 40 * time.Millisecond, rate: 125e6, maxQueueDe
 type simulatedLink struct {
 	linkModel
 	busyUntil, lastArrival time.Duration
+	udpBusyUntil           time.Duration
 	remainingLossCount     int
 	sentBytes              int
 }
@@ -93,11 +96,18 @@ func newSimulation(t *testing.T, seed uint64, model linkModel) *simulation {
 		links: [2]simulatedLink{{linkModel: model}, {linkModel: model}}, paths: [2]*Path{NewPath(), NewPath()},
 		readBuffer: make([]byte, len(pattern)),
 	}
-	// The simulation has no TCP carrier.
+	// A simulation stays on UDP unless it calls enableTCP.
 	for class := range s.paths[0].choosers {
 		s.paths[0].choosers[class].maxLossRate = 1
 	}
 	return s
+}
+
+// enableTCP lets the first end choose its carrier. TCP is modelled only for a link without lossRate.
+func (s *simulation) enableTCP() {
+	for class, settings := range chooserSettingsByClass {
+		s.paths[0].choosers[class].chooserSettings = settings
+	}
 }
 
 func (s *simulation) addFlow(class Class, f *flow) *flow {
@@ -157,8 +167,11 @@ func (s *simulation) runStep() {
 		s.writeFlow(f)
 		s.readFlow(f)
 		for side, end := range f.ends {
+			end.isOverTCP = end.prefersTCP()
 			for data := end.buildPacket(s.now, buffer[:], 0); data != nil; data = end.buildPacket(s.now, buffer[:], 0) {
-				s.sendPacket(&s.links[side], delivery{f.ends[1-side], slices.Clone(data)})
+				if link := &s.links[side]; end.isOverTCP || s.admitDatagram(link) {
+					s.sendPacket(link, delivery{f.ends[1-side], slices.Clone(data)})
+				}
 			}
 		}
 	}
@@ -191,6 +204,17 @@ func (s *simulation) readFlow(f *flow) {
 	for len(f.pending) > 0 && f.pending[0].end <= f.readBytes {
 		f.latencies, f.pending = append(f.latencies, s.now-f.pending[0].writtenAt), f.pending[1:]
 	}
+}
+
+// admitDatagram reports whether the next datagram passes link.udpLossRate and link.udpPacketsPerSecond.
+func (s *simulation) admitDatagram(link *simulatedLink) bool {
+	if link.udpLossRate > 0 && s.random.Float64() < link.udpLossRate || link.udpBusyUntil-s.now > link.maxQueueDelay {
+		return false
+	}
+	if link.udpPacketsPerSecond > 0 {
+		link.udpBusyUntil = max(link.udpBusyUntil, s.now) + time.Duration(float64(time.Second)/link.udpPacketsPerSecond)
+	}
+	return true
 }
 
 func (s *simulation) sendPacket(link *simulatedLink, sent delivery) {
