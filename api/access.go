@@ -49,7 +49,7 @@ type Rule struct {
 	RequiredStatuses []string `json:"required_statuses,omitempty"`
 	// StatusAuthors has the users and groups whose statuses count. Empty means every writer.
 	StatusAuthors []string `json:"status_authors,omitempty"`
-	// ExcludesPusher ignores the statuses of the user who pushes, and of the one who first pushed the revision.
+	// ExcludesPusher ignores the statuses of the user who pushes, and of those who pushed a commit or an edit that the ref gains.
 	ExcludesPusher bool `json:"excludes_pusher,omitempty"`
 }
 

@@ -48,7 +48,7 @@ func newAddRuleCommand(remote *connection) *cobra.Command {
 	flags.StringSliceVar(&rule.Allow, "allow", nil, "allow this `USER_OR_GROUP` (repeatable; default nobody, or with --require-status every writer)")
 	flags.StringArrayVar(&rule.RequiredStatuses, "require-status", nil, "require a success of `CONTEXT` on the pushed revision (repeatable)")
 	flags.StringSliceVar(&rule.StatusAuthors, "status-from", nil, "count only the statuses of this `USER_OR_GROUP` (repeatable)")
-	flags.BoolVar(&rule.ExcludesPusher, "exclude-pusher", false, "ignore the statuses of the user who pushes, and of the one who first pushed the commit")
+	flags.BoolVar(&rule.ExcludesPusher, "exclude-pusher", false, "ignore the statuses of the user who pushes, and of those who pushed a commit or an edit that the ref gains")
 	return command
 }
 

@@ -292,8 +292,19 @@ func TestRulesAndStatusesStopAtTheirLimits(t *testing.T) {
 		f.setStatus("bob", f.base, fmt.Sprint(index), api.StatusPending)
 	}
 	f.setStatus("bob", f.base, "0", api.StatusSuccess)
-	_, err = f.Access.SetStatus(t.Context(), adminRequest, f.base.String(), api.CommitStatus{Context: "0", State: api.StatusSuccess})
+	_, err = f.Access.SetStatus(t.Context(), repotest.NewRequest("bob"), f.base.String(), api.CommitStatus{Context: "build", State: api.StatusSuccess})
 	require.Equal(t, api.CodeTooLarge, api.GetCode(err))
+
+	f.setStatus("carol", f.base, "0", api.StatusFailure)
+	f.setStatus("bob", f.base, "1", api.StatusSuccess)
+	list, _, err := f.Access.ListStatuses(t.Context(), adminRequest, f.base.String())
+	require.NoError(t, err)
+	require.Len(t, list.Statuses, access.MaxStatusCount+1, "the limit of bob does not apply to carol")
+	var newest []string
+	for _, status := range list.Statuses[access.MaxStatusCount-2:] {
+		newest = append(newest, status.Author+" "+status.Context)
+	}
+	require.Equal(t, []string{"bob 0", "carol 0", "bob 1"}, newest)
 }
 
 // BenchmarkGrant measures a grant and its release, without HTTP and without a log on disk.
@@ -381,5 +392,38 @@ func TestTheAdvisedReviewRefIsAllowedAndItsPusherCannotApprove(t *testing.T) {
 		require.ErrorContains(t, f.pushTip("bob", submitRef, commit), "not set by alice or bob")
 		f.setStatus("carol", commit, "review", api.StatusSuccess)
 		require.NoError(t, f.pushTip("bob", submitRef, commit))
+	}
+}
+
+// In each case alice has pushed work that bob's commit brings to main, and carol only work that main already has.
+func TestNobodyApprovesACommitOrAnEditThatTheyPushed(t *testing.T) {
+	for name, buildCommit := range map[string]func(f *fixture, tip oid.ID) oid.ID{
+		"child": func(f *fixture, tip oid.ID) oid.ID {
+			return f.BuildCommit(f.PushFiles("feature", tip, files{configPath: "alice"}), files{notesPath: "bob"})
+		},
+		"merge": func(f *fixture, tip oid.ID) oid.ID {
+			return f.buildMerge(tip, f.PushFiles("feature", tip, files{configPath: "alice"}), files{configPath: "alice"})
+		},
+		"amend of an asset's commit": func(f *fixture, tip oid.ID) oid.ID {
+			require.NoError(f.T, f.LockOnMain("alice", mapPath))
+			f.PushFiles("feature", tip, files{mapPath: "map 2"})
+			return f.BuildCommit(tip, files{mapPath: "map 2", notesPath: "bob"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			require.NoError(t, f.LockOnMain("carol", mapPath))
+			tip := f.BuildCommit(f.base, files{mapPath: "map 1"})
+			require.NoError(t, f.pushTip("carol", mainRef, tip))
+			f.addRule(api.Rule{Ref: mainRef, RequiredStatuses: []string{"review"}, StatusAuthors: []string{"leads"}, ExcludesPusher: true})
+			commit := buildCommit(f, tip)
+			require.NoError(t, f.pushTip("bob", "refs/heads/proposal", commit))
+
+			f.setStatus("alice", commit, "review", api.StatusSuccess)
+			require.ErrorContains(t, f.pushTip("bob", submitRef, commit), "not set by alice or bob,")
+			require.ErrorContains(t, f.pushTip("bob", mainRef, commit), "not set by alice or bob,")
+			f.setStatus("carol", commit, "review", api.StatusSuccess)
+			require.NoError(t, f.pushTip("bob", submitRef, commit))
+		})
 	}
 }

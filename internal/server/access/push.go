@@ -63,7 +63,12 @@ func (c *PushCheck) CheckCommand(command gitproto.Command, revision oid.ID) (err
 		if update.revision, _, err = c.objects.Git.PeelTag(revision); err != nil {
 			return err
 		}
-		update.statuses, update.publishers = readStatuses(c.objects.Session, update.revision), listPublishers(c.objects.Session, update.revision)
+		update.statuses = readStatuses(c.objects.Session, update.revision)
+		if c.policy.ExcludesPushers(command.Ref) {
+			if update.publishers, err = listPublishers(c.objects, update); err != nil {
+				return err
+			}
+		}
 	}
 	if c.isRescue(update) {
 		return nil

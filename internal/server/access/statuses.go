@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -11,12 +12,11 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/access/policy"
 	"causal.example/causal/internal/server/evaluation"
-	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/storage/state"
 )
 
 const (
-	// MaxStatusCount is the limit on the pairs of context and author of one commit.
+	// MaxStatusCount is the limit on the contexts of one author on one commit. No limit is shared, so no author can block another.
 	MaxStatusCount = 200
 	// MaxDescriptionLength is in bytes.
 	MaxDescriptionLength = 500
@@ -29,8 +29,7 @@ func (s *Service) ListStatuses(ctx context.Context, request evaluation.Request, 
 		return list, false, err
 	}
 	return evaluation.Query(ctx, s.Evaluator, request, func(current *evaluation.Session) (api.CommitStatusList, error) {
-		statuses, _ := current.Keys.Statuses(commit).Get(current.View)
-		return api.CommitStatusList{Statuses: append([]api.CommitStatus{}, statuses...)}, nil
+		return api.CommitStatusList{Statuses: loadStatuses(current, current.View, commit)}, nil
 	})
 }
 
@@ -47,15 +46,19 @@ func (s *Service) SetStatus(ctx context.Context, request evaluation.Request, rev
 	input := []any{commit, body}
 	return evaluation.UpdateOnce(ctx, s.Evaluator, request, state.RoleWrite, input, func(current *evaluation.Session) (api.CommitStatus, error) {
 		status.Author, status.Time = request.Caller.Name, time.Now().UTC().Truncate(time.Second)
-		key := current.Keys.Statuses(commit)
-		statuses, _ := key.Get(current.Txn)
-		statuses = slices.DeleteFunc(slices.Clone(statuses), func(earlier api.CommitStatus) bool {
-			return earlier.Context == status.Context && earlier.Author == status.Author
-		})
+		indexKey, key := current.Keys.StatusIndex(commit), current.Keys.Statuses(commit, status.Author)
+		index, _ := indexKey.Get(current.Txn)
+		statuses, hasStatuses := key.Get(current.Txn)
+		statuses = slices.DeleteFunc(slices.Clone(statuses), func(earlier state.Status) bool { return earlier.Status.Context == status.Context })
 		if len(statuses) >= MaxStatusCount {
-			return api.CommitStatus{}, api.Refusef(api.CodeTooLarge, "Revision %s has reached the limit of %d statuses.", commit, MaxStatusCount)
+			return api.CommitStatus{}, api.Refusef(api.CodeTooLarge,
+				"%s has reached the limit of %d contexts on revision %s.", status.Author, MaxStatusCount, commit)
 		}
-		key.Put(current.Txn, append(statuses, status))
+		if index.LastOrdinal++; !hasStatuses {
+			index.Authors = append(slices.Clip(index.Authors), status.Author)
+		}
+		indexKey.Put(current.Txn, index)
+		key.Put(current.Txn, append(statuses, state.Status{Status: status, Ordinal: index.LastOrdinal}))
 		return status, nil
 	})
 }
@@ -80,6 +83,22 @@ func normalizeStatus(status api.CommitStatus) (_ api.CommitStatus, err error) {
 	return status, err
 }
 
+// loadStatuses returns the statuses of commit, oldest first. It reads only their index through reader.
+func loadStatuses(current *evaluation.Session, reader state.Reader, commit oid.ID) []api.CommitStatus {
+	var stored []state.Status
+	index, _ := current.Keys.StatusIndex(commit).Get(reader)
+	for _, author := range index.Authors {
+		ofAuthor, _ := current.Keys.Statuses(commit, author).Get(current.Reader)
+		stored = append(stored, ofAuthor...)
+	}
+	slices.SortFunc(stored, func(left, right state.Status) int { return cmp.Compare(left.Ordinal, right.Ordinal) })
+	statuses := make([]api.CommitStatus, len(stored))
+	for index := range stored {
+		statuses[index] = stored[index].Status
+	}
+	return statuses
+}
+
 // readStatuses returns the statuses of commit whose authors can still write. It adds the statuses and the
 // authors' accounts to the read set, so no push commits after a failure or after an approver's revocation.
 func readStatuses(current *evaluation.Session, commit oid.ID) (statuses []policy.Status) {
@@ -87,24 +106,10 @@ func readStatuses(current *evaluation.Session, commit oid.ID) (statuses []policy
 	if current.Txn != nil {
 		reader = current.Txn
 	}
-	stored, _ := current.Keys.Statuses(commit).Get(reader)
-	for _, status := range stored {
+	for _, status := range loadStatuses(current, reader, commit) {
 		if author, _ := state.UserKey(status.Author).Get(reader); author.GetRole(current.Request.Repository) >= state.RoleWrite {
 			statuses = append(statuses, policy.Status{Context: status.Context, State: status.State, Author: convertUser(author)})
 		}
 	}
 	return statuses
-}
-
-// listPublishers returns the users who brought commit to a branch, or to a ref of policy.ListReviewRefs.
-func listPublishers(current *evaluation.Session, commit oid.ID) (names []string) {
-	if name, _ := current.Keys.CommitPusher(commit).Get(current.Reader); name != "" {
-		names = append(names, name)
-	}
-	for _, refName := range policy.ListReviewRefs(commit) {
-		if ref, _ := current.Keys.Ref(refName).Get(current.Reader); ref.Tip == commit && !refname.IsBranch(refName) {
-			names = append(names, ref.Pusher)
-		}
-	}
-	return names
 }

@@ -28,7 +28,25 @@ func (r RepositoryKeys) Rules() Range[api.Rule] {
 	return newRange[api.Rule](joinKey(tableRule, string(r)))
 }
 
-// Statuses names the statuses of commit, oldest first.
-func (r RepositoryKeys) Statuses(commit oid.ID) Key[[]api.CommitStatus] {
-	return Key[[]api.CommitStatus]{joinKey(tableStatus, string(r)) + string(commit[:])}
+// StatusIndex lists who has set a status of one commit. Each change of a status rewrites it, so it stands for all of them in a read set.
+type StatusIndex struct {
+	Authors []string `cbor:"1,keyasint"`
+	// LastOrdinal is the Ordinal of the newest Status.
+	LastOrdinal uint64 `cbor:"2,keyasint"`
+}
+
+// Status is a commit status. Ordinal orders the statuses of one commit across authors.
+type Status struct {
+	Status  api.CommitStatus `cbor:"1,keyasint"`
+	Ordinal uint64           `cbor:"2,keyasint"`
+}
+
+// StatusIndex names the StatusIndex of commit.
+func (r RepositoryKeys) StatusIndex(commit oid.ID) Key[StatusIndex] {
+	return Key[StatusIndex]{joinKey(tableStatus, string(r), "") + string(commit[:])}
+}
+
+// Statuses names the statuses that author has set on commit, oldest first.
+func (r RepositoryKeys) Statuses(commit oid.ID, author string) Key[[]Status] {
+	return Key[[]Status]{joinKey(tableStatus, string(r), author) + string(commit[:])}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -32,6 +33,16 @@ func scanTree[T any](tree *btree.BTreeG[treeEntry[T]], start, end string, conver
 			return yield(entry.key, convert(entry.value))
 		})
 	}
+}
+
+// isRefNameMarker reports a key of BranchDeletion, RefDirectory or ScopeOverride. These outlive their refs, so their
+// number grows with every name that was ever used. They stay on disk, although the rest of tableEpoch is resident.
+func isRefNameMarker(key string) bool {
+	if key[0] != tableEpoch {
+		return false
+	}
+	kind := key[measureComponents(key, 1):]
+	return strings.HasPrefix(kind, "deletion\x00") || strings.HasPrefix(kind, "refs\x00") || strings.HasPrefix(kind, "override\x00")
 }
 
 // memoryIndex holds a base's resident tables and live locks in copy-on-write trees.
@@ -121,7 +132,7 @@ func (m *memoryIndex) applyRow(next row, sequence uint64) {
 	switch {
 	case table == tableHeld:
 		m.replaceLock(replaceTable(next.key, tableFile), next.file)
-	case !isResident(table):
+	case !isResident(table) || isRefNameMarker(next.key):
 	case next.exists():
 		stored := &item{version: next.version, decoded: next.decoded}
 		m.records[table].ReplaceOrInsert(treeEntry[item]{next.key, stored})

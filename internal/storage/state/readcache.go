@@ -110,7 +110,7 @@ func (c *readCache) putRecord(key []byte, stored item) (isStored bool) {
 // applyRow takes a row of a merge. It requires mutex.
 func (c *readCache) applyRow(next row) {
 	table := next.key[0]
-	if !isPointRead(table) {
+	if !isPointRead(table) && !isRefNameMarker(next.key) {
 		return
 	}
 	var buffer [256]byte

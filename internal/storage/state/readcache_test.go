@@ -48,6 +48,7 @@ var cacheTestRecords = map[string]cacheTestRecord{
 	"file":     newPointRecord(func(name string) Key[File] { return getTestFile(name).Record() }),
 	"marker":   newPointRecord(testKeys.ReplayedPush),
 	"resident": newPointRecord(testKeys.Branch),
+	"deletion": newPointRecord(testKeys.BranchDeletion),
 	"group":    newPointRecord(GroupKey),
 	"purge":    newPointRecord(func(name string) Key[Tombstone] { return testKeys.Tombstone([32]byte{name[0]}) }),
 	"anchor": newGroupRecord(

@@ -42,7 +42,7 @@ func (v *View) load(key string) item {
 	if found := v.revision.findWrite(key); found != nil {
 		return found.item
 	}
-	if isResident(key[0]) {
+	if isResident(key[0]) && !isRefNameMarker(key) {
 		return v.revision.memory.getRecord(key, v.revision.sequence)
 	}
 	found := v.revision.cache.load(v, key)

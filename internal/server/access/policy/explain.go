@@ -11,6 +11,9 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// maxListedPusherCount bounds the names in the refusal for an approval.
+const maxListedPusherCount = 10
+
 // DescribeRule returns the id and the patterns of rule, as in: 3 (refs/heads/main, path Maps/**).
 func DescribeRule(rule api.Rule) string {
 	patterns := explain.FormatName(rule.Ref)
@@ -91,7 +94,10 @@ func (d *Denial) explainStatus(request Request, target string, revision oid.ID, 
 	if d.Rule.ExcludesPusher {
 		pushers := slices.Concat(request.Publishers, []string{request.User.Name})
 		slices.Sort(pushers)
-		requirement += ", not set by " + strings.Join(slices.Compact(pushers), " or ") + ","
+		if pushers = slices.Compact(pushers); len(pushers) > maxListedPusherCount+1 {
+			pushers = append(pushers[:maxListedPusherCount], fmt.Sprintf("%d other pushers", len(pushers)-maxListedPusherCount))
+		}
+		requirement += ", not set by " + strings.Join(pushers, " or ") + ","
 	}
 	fact := fmt.Sprintf("Rule %s requires %s to %s %s. On revision %s", DescribeRule(d.Rule), requirement, formatVerb(request.Action), target, revision)
 	switch d.Status.State {

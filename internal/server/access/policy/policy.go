@@ -53,7 +53,7 @@ type Request struct {
 	SourceRef string
 	// DiscardedRef, if set, is the trunk whose change Ref merges and discards. Only the rules that match it apply.
 	DiscardedRef string
-	// Publishers are the users who brought the pushed revision to the server earlier.
+	// Publishers are the users who earlier pushed a commit or an edit that Ref gains.
 	Publishers []string
 	// Statuses are those of the pushed revision, oldest first.
 	Statuses []Status
@@ -75,6 +75,8 @@ type Policy struct {
 	pathRules map[filekey.Key][]*rule
 	// HasStatusRules reports that some decision depends on Request.Statuses.
 	HasStatusRules bool
+	// approvalRules have ExcludesPusher.
+	approvalRules []*rule
 }
 
 type rule struct {
@@ -90,6 +92,9 @@ func Compile(rules []api.Rule) *Policy {
 	for _, source := range rules {
 		next := &rule{Rule: source, refParts: strings.Split(string(foldName(source.Ref)), "*")}
 		compiled.HasStatusRules = compiled.HasStatusRules || len(source.RequiredStatuses) > 0
+		if source.ExcludesPusher {
+			compiled.approvalRules = append(compiled.approvalRules, next)
+		}
 		if source.Path == "" {
 			compiled.refRules = append(compiled.refRules, next)
 			continue
@@ -151,6 +156,12 @@ func (p *Policy) LimitsPaths(user User, refName string) bool {
 		}
 	}
 	return false
+}
+
+// ExcludesPushers reports whether a decision on refName can depend on Request.Publishers.
+func (p *Policy) ExcludesPushers(refName string) bool {
+	refKey := foldName(refName)
+	return slices.ContainsFunc(p.approvalRules, func(candidate *rule) bool { return candidate.matchRef(refKey) })
 }
 
 func (p *Policy) listMatchingRules(request Request) (matches []*rule) {
