@@ -11,15 +11,17 @@ import (
 	"causal.example/causal/client"
 )
 
-// pushLostEdit pushes an edit of crate, and deletes its LFS object at the only replica.
-func (s *studio) pushLostEdit() {
+// pushLostEdit pushes an edit of crate, and deletes its LFS object at the only replica. It returns the author's clone.
+func (s *studio) pushLostEdit() artist {
 	const content = "crate v1"
-	s.join("alice", "a").edit(crate, content)
+	alice := s.join("alice", "a")
+	alice.edit(crate, content)
 	id := client.HashObject([]byte(content)).OID
 	objectPaths, err := filepath.Glob(filepath.Join(s.cluster.Replicas[0].DataDirectory, "lfs/objects/*/*", id))
 	require.NoError(s.t, err)
 	require.Len(s.t, objectPaths, 1)
 	require.NoError(s.t, os.Remove(objectPaths[0]))
+	return alice
 }
 
 func TestPullOfAFullCloneFailsIfADownloadDoes(t *testing.T) {
@@ -41,12 +43,30 @@ func TestStatusNamesAPlaceholderAndDownloadFailsWhileItRemains(t *testing.T) {
 	require.Contains(t, bob.expectRefusal(exitRefused, "download"), "the server lacks: 1")
 }
 
-func TestKnownIssuePullOfAPartialCloneSucceedsWithAPlaceholder(t *testing.T) {
+func TestPullOfAPartialCloneChangesNothingUntilItsDownloadsSucceed(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	head, content := bob.RunGit("rev-parse", "HEAD"), bob.ReadFile(crate)
+	alice := s.pushLostEdit()
+
+	for range 2 { // Only the first transfer brings a pack.
+		bob.RunExpectingFailure("This pull was stopped", "git", "pull")
+		require.Equal(t, head, bob.RunGit("rev-parse", "HEAD"))
+		require.Equal(t, content, bob.ReadFile(crate))
+	}
+
+	alice.edit(crate, "crate v2")
+	bob.RunGit("pull")
+	require.Equal(t, "crate v2", bob.ReadFile(crate))
+}
+
+func TestKnownIssueMergeInAPartialCloneSucceedsWithAPlaceholder(t *testing.T) {
 	s := startSingleReplicaStudio(t)
 	bob := s.joinWithClone("bob", "a")
 	s.pushLostEdit()
+	bob.RunGit("fetch")
 
-	bob.runWronglyAccepted("pull")
+	bob.runWronglyAccepted("merge", "origin/main")
 
 	require.True(t, strings.HasPrefix(bob.ReadFile(crate), pointerPrefix))
 }

@@ -119,3 +119,24 @@ func TestAbortStashesAFileInPlaceOfAnIncomingSubmodule(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "saved", c.runGit("cat-file", "blob", stashed.Stash.String()+":asset"))
 }
+
+func TestEditThatOnlyACleanFilterDropsBlocksAnUpdateUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	c, target := newCloneBeforeCommit(t, "notebook", "new\n")
+	c.writeFile(".git/info/attributes", "notebook filter=strip\n")
+	c.runGit("config", "filter.strip.clean", "grep -v output")
+	c.writeFile("notebook", "code\n")
+	c.runGit("add", "notebook")
+	c.runGit("commit", "--message=old")
+
+	for content, canBeCommitted := range map[string]bool{"code\noutput\n": false, "more code\noutput\n": true} {
+		c.writeFile("notebook", content)
+		blocked, isBlocked := errors.AsType[*BlockedError](c.moveBranch(target))
+		require.True(t, isBlocked)
+		require.Equal(t, canBeCommitted, blocked.CanBeCommitted(), content)
+	}
+
+	c.writeFile("notebook", "code\noutput\n")
+	c.runGit("restore", "notebook")
+	require.NoError(t, c.moveBranch(target))
+}

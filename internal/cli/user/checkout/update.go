@@ -25,7 +25,12 @@ type BlockedError struct {
 	DeletedPaths []string
 	// IsDirectory reports that the only path is a directory with untracked files, which a file would replace.
 	IsDirectory bool
+	// IsFiltered reports that each path differs from HEAD only in content that its clean filter drops.
+	IsFiltered bool
 }
+
+// CanBeCommitted reports whether a commit of Paths would remove the obstacle.
+func (e *BlockedError) CanBeCommitted() bool { return !e.IsDirectory && !e.IsFiltered }
 
 // Error lists the paths.
 func (e *BlockedError) Error() string {
@@ -132,6 +137,8 @@ const (
 	overlapDelete
 	// overlapCurrent is a file that already has its new content, as an interrupted update leaves it.
 	overlapCurrent
+	// overlapFiltered is an edit that no blob has, because the file's clean filter drops it.
+	overlapFiltered
 )
 
 // classifyOverlap takes the versions of a path that has an uncommitted change, and the version that an update gives it.
@@ -143,6 +150,8 @@ func classifyOverlap(local snapshot.LocalVersions, updated trees.File) overlap {
 		return overlapDelete
 	case local.Working.IsAbsent() && local.Staged.ID == local.Committed.ID:
 		return overlapMissing
+	case local.HasOnlyFilteredEdit():
+		return overlapFiltered
 	case local.Working.ID != updated.ID:
 		return overlapEdit
 	}
@@ -191,6 +200,9 @@ func checkLocalChanges(
 	}
 	if blocked.Paths = slices.Concat(pathsByOverlap[overlapEdit], blocked.Paths); len(blocked.Paths) > 0 {
 		return nil, &blocked
+	}
+	if paths := pathsByOverlap[overlapFiltered]; len(paths) > 0 {
+		return nil, &BlockedError{Paths: paths, IsFiltered: true}
 	}
 	return isCurrent, nil
 }

@@ -1,11 +1,14 @@
 package lfscache
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strconv"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -42,6 +45,32 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 		return 0, err
 	}
 	return c.downloadFiles(ctx, files)
+}
+
+// DownloadIncoming stores the LFS objects that a merge of tip checks out, or fails. It skips purged objects, and
+// does nothing if the user's settings ask for placeholders or if the checkout's files are unknown.
+func (c Cache) DownloadIncoming(ctx context.Context, tip oid.ID) error {
+	repo := c.WorkingCopy
+	cone, err := pathspec.ReadCone(ctx, repo)
+	if errors.Is(err, pathspec.ErrSparsePatterns) || c.isSmudgeSkipped() || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != "" {
+		return nil
+	}
+	base, baseError := repo.Ancestry.FindMergeBase(repo.Head, tip)
+	if err := cmp.Or(err, baseError); err != nil {
+		return err
+	}
+	files, err := gittransfer.ListCheckoutFiles(repo, cone, base, tip)
+	if err != nil {
+		return err
+	}
+	pointerFiles, err := lfsfiles.SelectPointerFiles(ctx, repo, files)
+	if err == nil {
+		err = lfsfiles.DownloadFiles(ctx, repo, pointerFiles)
+	}
+	if api.GetCode(err) == api.CodePurged {
+		return nil
+	}
+	return err
 }
 
 func (c Cache) isSmudgeSkipped() bool {

@@ -369,7 +369,7 @@ func integrateCarry(
 // explainBlockedSync adds to ExplainError the cases of mergeable files, and of deleted or moved ones.
 func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error, options commandline.LockOptions) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](err)
-	if !isBlocked || blocked.IsDirectory {
+	if !isBlocked || !blocked.CanBeCommitted() {
 		return refusal.ExplainError(err)
 	}
 	if len(blocked.DeletedPaths) < len(blocked.Paths) {

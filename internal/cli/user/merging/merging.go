@@ -446,7 +446,7 @@ func (m *Merger) lockAbsentPaths(ctx context.Context, request api.LockRequest) (
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.
 func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause error, command advice.Script) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](cause)
-	if !isBlocked || blocked.IsDirectory {
+	if !isBlocked || !blocked.CanBeCommitted() {
 		return refusal.ExplainError(cause)
 	}
 	if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {

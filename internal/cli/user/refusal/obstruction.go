@@ -31,6 +31,10 @@ func ExplainError(err error) error {
 	if blocked, ok := errors.AsType[*checkout.BlockedError](err); ok && blocked.IsDirectory {
 		return advice.Refuse(CodeLocalEdits, "Updating the working copy would replace the directory "+SummarizePaths(blocked.Paths)+" by a file.",
 			"It has files that are untracked, ignored or in another repository. Move them out of it, then try again.")
+	} else if ok && blocked.IsFiltered {
+		return advice.Refuse(CodeLocalEdits, "Updating the working copy would overwrite your changes to "+SummarizePaths(blocked.Paths)+".",
+			"No commit can save them, because the clean filter drops them. Copy what you need to another file.",
+			advice.NewRemedy("Then discard them, and try again", advice.Run("git restore --").WithPathspecs(blocked.Paths...)))
 	} else if ok {
 		return advice.Refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+SummarizePaths(blocked.Paths)+".",
 			advice.NewRemedy("Save them to a branch of their own, then try again", advice.Run("git causal rescue", blocked.Paths...)))

@@ -52,6 +52,15 @@ func (r VersionReader) refuseSecondCopies(ctx context.Context, plan restore.Plan
 				otherPaths = append(otherPaths, candidate)
 			}
 		}
+		if source := asset.Route.GetLastPath(); isLocked && asset.HasUnlinkedMove() && isWritten(source) {
+			isNewAsset, err := r.becomesNewAsset(ctx, plan, source, asset.Path)
+			if err != nil {
+				return err
+			}
+			if isNewAsset {
+				otherPaths = append(otherPaths, source)
+			}
+		}
 		if len(otherPaths) > 0 || !isRedirector && options.Destination == "" && asset.IsMovedFromDeletedAsset() && !isWritten(asset.Route.GetLastPath()) {
 			moveSource, err := r.findMovableSource(ctx, asset, otherPaths)
 			return cmp.Or(err, restore.RefuseSecondCopy(plan, asset, otherPaths, moveSource, options, r.Sources.repo.GetRelativePath))
@@ -293,8 +302,38 @@ func (r VersionReader) findMovableSource(ctx context.Context, asset restore.Asse
 		return "", nil
 	}
 	source, isMovable, err := r.findMoveSource(ctx, otherPaths[0])
-	if !isMovable {
+	if !isMovable || err != nil {
 		return "", err
 	}
-	return source.Path, err
+	moved, err := r.planAsset(ctx, source, source.Path)
+	if err != nil {
+		return "", err
+	}
+	if isNewAsset, err := r.becomesNewAsset(ctx, restore.Plan{asset, moved}, source.Path, asset.Path); isNewAsset || err != nil {
+		return "", err
+	}
+	return source.Path, nil
+}
+
+// becomesNewAsset reports whether a commit of plan would replace HEAD's asset at sourcePath, with no evidence of its move to
+// destination. That happens if the revision moved it in several steps, or if HEAD has a later edit. No link would
+// then connect the two paths, so a branch that still has the source could get the asset at both.
+func (r VersionReader) becomesNewAsset(ctx context.Context, plan restore.Plan, sourcePath, destination string) (bool, error) {
+	repo := r.Sources.repo
+	source, err := repo.Trees.LookUpFile(repo.Head, sourcePath)
+	if err != nil || !snapshot.HasAsset(ctx, repo, source) || filekey.FromPath(sourcePath) == filekey.FromPath(destination) {
+		return false, err
+	}
+	var differences []trees.Difference
+	for _, write := range plan.ListVersions() {
+		current, err := repo.Trees.LookUpFile(repo.Head, write.Path)
+		if err != nil {
+			return false, err
+		}
+		if current.ID != write.Version.ID {
+			differences = append(differences, trees.Difference{Old: current, New: write.GetFile()})
+		}
+	}
+	moves, err := snapshot.ListMoves(ctx, repo, differences)
+	return !slices.Contains(moves.ListConnected(pathspec.MatchFiles([]string{sourcePath})), destination), err
 }

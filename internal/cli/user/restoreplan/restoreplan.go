@@ -370,9 +370,7 @@ func (r VersionReader) PlanRestore(
 
 // PrepareRestoredFiles returns the entries that plan writes, and the result of readReplacedVersions for them.
 func PrepareRestoredFiles(ctx context.Context, repo *gitrepo.Repository, plan restore.Plan) ([]trees.File, snapshot.Inventory, error) {
-	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), func(file restore.Write) trees.File {
-		return trees.File{Path: file.Path, Mode: file.Version.Mode, ID: file.Version.ID}
-	}))
+	files, err := checkout.MatchLFSAttributes(ctx, repo, sliceutil.MapSlice(plan.ListVersions(), restore.Write.GetFile))
 	if err != nil {
 		return nil, snapshot.Inventory{}, err
 	}

@@ -14,7 +14,15 @@ import (
 )
 
 // LocalVersions are the versions of one path in HEAD, in the index and on disk. Staged is absent for a conflict.
-type LocalVersions struct{ Committed, Staged, Working trees.File }
+type LocalVersions struct {
+	Committed, Staged, Working trees.File
+	mayHaveDroppedContent      bool
+}
+
+// HasOnlyFilteredEdit reports a working file whose only change from HEAD is content that its clean filter drops.
+func (v LocalVersions) HasOnlyFilteredEdit() bool {
+	return v.mayHaveDroppedContent && v.Working == v.Committed && v.Staged == v.Committed
+}
 
 // HasStagedOnlyEdit reports content that only the index has.
 func (v LocalVersions) HasStagedOnlyEdit() bool {
@@ -51,7 +59,7 @@ func ReadInventory(ctx context.Context, repo *gitrepo.Repository, paths []string
 		return inventory, err
 	}
 	for position, file := range working {
-		versions := LocalVersions{committed[position], GetFile(file.staged), file.File}
+		versions := LocalVersions{committed[position], GetFile(file.staged), file.File, file.mayHaveDroppedContent}
 		// The index of a file system that ignores letter case has the spelling of HEAD.
 		if file.staged.IntentToAdd || file.staged.Mode == 0 && committed[position].Path != file.Path {
 			versions.Staged = committed[position]

@@ -22,7 +22,6 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workspace"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/oid"
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
@@ -65,12 +64,28 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 	}
 	updateOwnHelper(ctx, origin, hasMajority)
 	prefetch.UpdatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
+	// runInClone skips a bare repository, which has no checkout and must still fetch, and any remote but the clone's own.
+	runInClone := func(run func(*workspace.Workspace) error) error {
+		clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
+		if err != nil || clone.Repo.Remote != remoteName {
+			return nil //nolint:nilerr // See above.
+		}
+		clone.Server.UseReplica(replicaURL)
+		return run(clone)
+	}
+	action, isPartial := os.Getenv(prefetch.ActionVariable), config.Get("remote."+remoteName+".promisor") == "true"
 	if hasMajority {
 		kept, _ := history.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || lockledger.IsEpochNew(config, origin.GetEpoch()) {
-			if err := checkBeforeTransfer(ctx, remoteName, credentials, reporter); err != nil {
-				return err
-			}
+			err = runInClone(func(clone *workspace.Workspace) error { return checkMissingWork(ctx, clone, action != "") })
+		}
+		if err == nil && isPartial && action != "" {
+			err = runInClone(func(clone *workspace.Workspace) error {
+				return prefetch.RequirePulledContents(ctx, clone.Repo, clone.Server, action, nil)
+			})
+		}
+		if err != nil {
+			return err
 		}
 	}
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
@@ -79,8 +94,15 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 	if err == nil && len(result.FetchedTips) > 0 {
 		clonesetup.OverrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)
 	}
-	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
-		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
+	if err == nil && len(result.FetchedTips) > 0 && isPartial {
+		// Git has transferred the commits, and may not have updated its refs.
+		err = runInClone(func(clone *workspace.Workspace) error {
+			prefetch.DownloadContents(ctx, clone.Repo, clone.Server, reporter, result.FetchedTips)
+			if !hasMajority {
+				return nil
+			}
+			return prefetch.RequirePulledContents(ctx, clone.Repo, clone.Server, action, result.FetchedTips)
+		})
 	}
 	if isReplica || (isSameRepository && hasMajority) {
 		push.RecordStockPush(ctx, remoteName, result.Push, reporter)
@@ -126,36 +148,13 @@ func updateOwnHelper(ctx context.Context, origin *remote.Remote, hasMajority boo
 	}
 }
 
-// prefetchAfterTransfer runs when Git has transferred the commits, and may not have updated its refs.
-func prefetchAfterTransfer(
-	ctx context.Context, remoteName, replicaURL string, credentials remote.Credentials,
-	fetchedTips map[string]oid.ID, reporter notice.Reporter,
-) {
-	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
-	if err != nil {
-		return // A bare repository has no checkout.
-	}
-	if clone.Repo.Remote != remoteName {
-		return
-	}
-	clone.Server.UseReplica(replicaURL)
-	prefetch.DownloadContents(ctx, clone.Repo, clone.Server, clone.Reporter, fetchedTips)
-}
-
-// checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.
-func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter notice.Reporter) error {
-	clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
-	if err != nil {
-		return nil //nolint:nilerr // A bare repository has no branch to rebase, and must still fetch.
-	}
-	if clone.Repo.Remote != remoteName {
-		return nil
-	}
+// checkMissingWork reports missing work. It fails only to stop a pull that would drop it.
+func checkMissingWork(ctx context.Context, clone *workspace.Workspace, isPull bool) error {
 	_, _, _ = clone.Server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.
 	detector := lostwork.NewDetector(clone.Repo, clone.Server, clone.Store, clone.Reporter)
 	missing, isRewound, _ := detector.FindMissingWork(ctx)
-	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
-	if len(missing) > 0 && isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
+	// "git pull" has chosen the commits to drop before it starts the fetch.
+	if len(missing) > 0 && isRewound && isPull {
 		return advice.Refuse(refusal.CodeLocalEdits, lostwork.DescribeMissingWork(missing),
 			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
 	}

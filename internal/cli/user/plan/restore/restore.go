@@ -53,6 +53,11 @@ type Write struct {
 	ReplacesLocalEdit bool
 }
 
+// GetFile returns the version at the path that gets it.
+func (w Write) GetFile() trees.File {
+	return trees.File{Path: w.Path, Mode: w.Version.Mode, ID: w.Version.ID}
+}
+
 // Asset is an asset with its sidecars.
 type Asset struct {
 	Write
@@ -120,11 +125,15 @@ func RefuseReplacedVersions(plan Plan, options Options) error {
 	return refusal
 }
 
+// HasUnlinkedMove reports a version that commits after its origin have moved. No live link has that move.
+func (a Asset) HasUnlinkedMove() bool {
+	return len(a.Origin.Sources) > 0 && !a.Origin.IsBaseUnknown && !a.Origin.File.IsAbsent()
+}
+
 // IsMovedFromDeletedAsset reports a version whose move is no link, and whose source a later link has deleted or
 // replaced. It would become a new file, which no link connects to the source on the branches that still have that.
 func (a Asset) IsMovedFromDeletedAsset() bool {
-	isMoved := len(a.Origin.Sources) > 0 && !a.Origin.IsBaseUnknown && !a.Origin.File.IsAbsent()
-	return isMoved && !a.Route.IsIntact && len(a.Route.Edits) > 0
+	return a.HasUnlinkedMove() && !a.Route.IsIntact && len(a.Route.Edits) > 0
 }
 
 // ChooseDestination returns the path that gets the version: the given destination, or else the end of the asset's live moves.
