@@ -13,4 +13,4 @@ needs a clean working tree, and offers to discard changes.
 Two remain, with no fix left to try:
 
 - `resend` repeats a commit that another user's lost forced push had only removed. Neither the clone nor the server has any record of that removal. It is now in the troubleshooting page.
-- `git pull` exits with 0 after a failed download in a partial clone. [The options](independent-check-of-submits-scopes-and-resend.md#options-for-the-placeholders) all leave half a checkout instead.
+- `git pull` exits with 0 after a failed download in a partial clone. [The options](independent-check-of-submits-scopes-and-resend.md#options-for-the-placeholders) all leave half a checkout instead. [A later one](pulls-restores-and-filters.md) does not.
