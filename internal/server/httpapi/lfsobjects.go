@@ -187,6 +187,10 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	sizes, err := h.config.Objects.LFS.StatLFS(call.ctx, call.repository, ids)
 	stopKeepalives()
 	for index, size := range sizes {
+		if size == lfssync.PurgedSize {
+			results[index].Error = &batchError{http.StatusGone, h.config.Objects.LFS.RefusePurged(call.repository, ids[index]).Error()}
+			continue
+		}
 		if size == lfssync.LostSize {
 			// Git LFS appends text to the message.
 			message := `No replica has the object. In a clone that has it, run "git lfs push --object-id origin ` + ids[index].String() + `"`

@@ -33,11 +33,35 @@ const (
 	UnavailableSize = -3
 	// UncopiedSize is that of an object that a pending restore cannot copy from the backup now.
 	UncopiedSize = -4
+	// PurgedSize is that of an object with a tombstone.
+	PurgedSize = -5
 )
 
 // StatLFS answers a download batch from the records, then from the stores. A
 // size is -1 if the object has no record and no replica has it, or one of the sizes above.
-func (d *Downloader) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
+func (d *Downloader) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) ([]int64, error) {
+	sizes, err := d.statCopies(ctx, repository, ids)
+	if slices.Contains(sizes, lfsrecord.UnknownSize) || slices.Contains(sizes, LostSize) {
+		d.awaitTombstones(ctx)
+	}
+	for index := range sizes {
+		if d.records.IsPurged(repository, ids[index]) {
+			sizes[index] = PurgedSize
+		}
+	}
+	return sizes, err
+}
+
+// awaitTombstones follows a search that found no copy. The peers may have deleted theirs for a purge that this replica
+// has not applied yet. If the barrier fails, the search's result stands.
+func (d *Downloader) awaitTombstones(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, peerset.QueryTimeout)
+	defer cancel()
+	_ = d.peers.PassReadBarrier(ctx)
+}
+
+// statCopies is StatLFS in which a purged object is unknown or lost.
+func (d *Downloader) statCopies(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
 	objects := make([]blobstore.Object, len(ids))
 	for index, id := range ids {
 		objects[index].ID = id
@@ -139,6 +163,9 @@ func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstor
 		return nil, 0, err
 	}
 	content, size, err := d.openAnyCopy(ctx, repository, id)
+	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, ErrNoLFSCopy) {
+		d.awaitTombstones(ctx)
+	}
 	if err != nil {
 		return nil, 0, cmp.Or(d.records.RefusePurged(repository, id), err)
 	}

@@ -6,12 +6,14 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/objectnotes"
@@ -166,6 +168,30 @@ func TestObjectThatAPeerLosesDuringAReadIsUnavailable(t *testing.T) {
 	require.NoError(t, os.Remove(cluster.B.Store.GetPath(objecttest.Repository, object.ID)))
 	_, err = io.ReadAll(content)
 	require.ErrorIs(t, err, peerset.ErrUnavailable)
+}
+
+// The peers have deleted their copies, and the replica applies the purge only in a read barrier.
+func TestObjectThatIsPurgedDuringItsSearchIsReportedAsPurged(t *testing.T) {
+	replica := startTestCluster(t, "xyz").A
+	newPurgedObject := func(isRecorded bool) blobstore.ID {
+		object := objecttest.GenerateObject(10)
+		if isRecorded {
+			replica.RecordObjects(object)
+		}
+		replica.BeforeReadBarrier.Store(new(sync.OnceFunc(func() {
+			replica.Update(func(txn *state.Txn) {
+				objecttest.Keys.WriteTombstone(txn, state.Tombstone{OID: object.ID, Size: object.Size})
+			})
+		})))
+		return object.ID
+	}
+	for _, isRecorded := range []bool{false, true} {
+		sizes, err := replica.StatLFS(t.Context(), objecttest.Repository, []blobstore.ID{newPurgedObject(isRecorded)})
+		require.NoError(t, err)
+		require.Equal(t, []int64{PurgedSize}, sizes)
+		_, err = replica.Download(newPurgedObject(isRecorded), 0)
+		require.Equal(t, api.CodePurged, api.GetCode(err), "%v", err)
+	}
 }
 
 func TestDownloadReadsThroughAndRepairs(t *testing.T) {

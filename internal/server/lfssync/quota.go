@@ -2,6 +2,7 @@ package lfssync
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -9,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 )
 
@@ -16,6 +18,8 @@ import (
 type Quota struct {
 	local    *lfslocal.Store
 	records  *lfsrecord.Reader
+	locator  *Locator
+	peers    *peerset.Set
 	quota    *uploadQuota
 	partials *blobstore.Partials
 }
@@ -157,18 +161,42 @@ func (q *Quota) ReleaseStaleCharges(ctx context.Context, repository string) erro
 		}
 	}
 	q.quota.mutex.Unlock()
-	sizes, err := q.local.StatLocalLFS(ctx, repository, objects)
-	if err != nil {
-		return err
-	}
-	recorded, err := q.records.ReadLFSRecords(repository, objects)
-	if err != nil {
-		return err
-	}
-	for index, object := range objects {
-		if sizes[index] == lfsrecord.UnknownSize || recorded[index] == object {
-			q.quota.release(lfsrecord.Key{Repository: repository, ID: object.ID})
+	for batch := range slices.Chunk(objects, lfsrecord.BatchSize) {
+		isDeleted, err := q.findDeleted(ctx, repository, batch)
+		if err != nil {
+			return err
+		}
+		recorded, err := q.records.ReadLFSRecords(repository, batch)
+		if err != nil {
+			return err
+		}
+		for index, object := range batch {
+			if isDeleted[index] || recorded[index] == object {
+				q.quota.release(lfsrecord.Key{Repository: repository, ID: object.ID})
+			}
 		}
 	}
 	return nil
+}
+
+// findDeleted reports which of objects no longer take the space that their charges stand for. At a cache replica that is
+// the voters' space, which an eviction does not free. As in a search for a lost object, too few answers are an error.
+func (q *Quota) findDeleted(ctx context.Context, repository string, objects []blobstore.Object) (isDeleted []bool, err error) {
+	isDeleted = make([]bool, len(objects))
+	if !q.local.IsCache() {
+		sizes, err := q.local.StatLocalLFS(ctx, repository, objects)
+		for index, size := range sizes {
+			isDeleted[index] = size == lfsrecord.UnknownSize
+		}
+		return isDeleted, err
+	}
+	voters := q.peers.GetCluster().Voters
+	hasVoterCopy := func(copies []lfslocal.Copy) bool {
+		return slices.ContainsFunc(copies, func(stored lfslocal.Copy) bool { return voters[stored.Address.Name] })
+	}
+	search, err := q.locator.LocateLFS(ctx, FindLFSRequest{Repository: repository, Objects: objects}, hasVoterCopy)
+	for index, copies := range search.Copies {
+		isDeleted[index] = !hasVoterCopy(copies)
+	}
+	return isDeleted, err
 }

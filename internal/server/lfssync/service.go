@@ -9,6 +9,7 @@
 package lfssync
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"time"
@@ -72,6 +73,7 @@ type Service struct {
 	*Quota
 	Codec   *lfswire.Codec
 	Fetcher *lfsfetch.Fetcher
+	notes   *objectnotes.File
 }
 
 // New returns a service that answers peers.
@@ -114,14 +116,17 @@ func New(config Config) *Service {
 	return &Service{
 		Store: local, Registry: stores, Reader: records, Locator: locator, Repairer: repairer, Confirmer: confirmer, Uploader: uploader,
 		Downloader: &Downloader{name: name, local: local, records: records, locator: locator, fetcher: fetcher, peers: peers},
-		Sweeper:    sweeper, Fetcher: fetcher,
-		Quota: &Quota{local: local, records: records, quota: newUploadQuota(config.UploadQuota), partials: codec.Partials}, Codec: codec,
+		Sweeper:    sweeper, Fetcher: fetcher, Codec: codec, notes: config.Notes,
+		Quota: &Quota{
+			local: local, records: records, locator: locator, peers: peers, quota: newUploadQuota(config.UploadQuota), partials: codec.Partials,
+		},
 	}
 }
 
 // StartLFSJobs begins the background work. Call it once.
 func (s *Service) StartLFSJobs(jobs *background.Runner) {
 	jobs.StartJob("learn store ids", storeIDInterval, nil, s.RefreshStoreIDs)
+	jobs.StartJob("save the notes", storeIDInterval, nil, func(context.Context) error { return s.notes.SaveIfPending() })
 	jobs.StartJob("mark the LFS store as used", storeIDInterval, nil, s.MarkStoreUsed)
 	jobs.StartJob("repair LFS objects", sweepInterval, s.queue.arrivals, s.repairRecent)
 	jobs.StartJob("sweep LFS objects", sweepInterval, s.Sweeper.sweeps, s.SweepLFS)

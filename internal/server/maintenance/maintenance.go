@@ -47,32 +47,36 @@ func New(config Config) *Service {
 	return s
 }
 
-// callMembers runs handler on all members at once, and returns their outputs in
-// name order. describeFailure makes the output of a member whose call failed.
+// callMembers runs handler on all members, and returns their outputs in name order. describeFailure makes the output of
+// a member whose call failed. The cache replicas run after the others, because a cache's collection asks what the voters have deleted.
 func callMembers[Input, Output any](
 	ctx context.Context, s *Service, path string, input Input,
 	handler func(context.Context, string, Input) (Output, error), describeFailure func(name string, err error) Output,
 ) []Output {
 	status := s.config.GetStatus()
 	outputs := make([]Output, len(status.Members))
-	var calls sync.WaitGroup
-	for index, member := range status.Members {
-		calls.Go(func() {
-			var err error
-			if member.Name == status.Name {
-				err = panics.Catch(func() (err error) {
-					outputs[index], err = handler(ctx, status.Name, input)
-					return err
-				})
-			} else {
-				err = s.config.Network.Call(ctx, peer.Address{Name: member.Name, HostPort: member.Address}, path, input, &outputs[index])
-			}
-			if err != nil {
-				outputs[index] = describeFailure(member.Name, err)
-			}
+	callMember := func(member consensus.MemberStatus, output *Output) error {
+		if member.Name != status.Name {
+			return s.config.Network.Call(ctx, peer.Address{Name: member.Name, HostPort: member.Address}, path, input, output)
+		}
+		return panics.Catch(func() (err error) {
+			*output, err = handler(ctx, status.Name, input)
+			return err
 		})
 	}
-	calls.Wait()
+	for _, isCachePhase := range []bool{false, true} {
+		var calls sync.WaitGroup
+		for index, member := range status.Members {
+			if (member.Role == consensus.RoleCache) == isCachePhase {
+				calls.Go(func() {
+					if err := callMember(member, &outputs[index]); err != nil {
+						outputs[index] = describeFailure(member.Name, err)
+					}
+				})
+			}
+		}
+		calls.Wait()
+	}
 	return outputs
 }
 

@@ -54,6 +54,8 @@ type File struct {
 	logger      *slog.Logger
 	updateMutex sync.Mutex
 	current     atomic.Pointer[Notes]
+	// isPending reports that the last write failed. It requires updateMutex.
+	isPending bool
 }
 
 // Load reads the notes in directory, which it creates if it is missing.
@@ -87,7 +89,7 @@ func Load(directory string, logger *slog.Logger) (*File, error) {
 // Get returns the notes, which must not be changed.
 func (f *File) Get() *Notes { return f.current.Load() }
 
-// Update applies edit to a copy of the notes and saves it. A failed write is only logged.
+// Update applies edit to a copy of the notes and saves it. A failed write is logged, and left to SaveIfPending.
 func (f *File) Update(edit func(*Notes)) {
 	f.updateMutex.Lock()
 	defer f.updateMutex.Unlock()
@@ -95,11 +97,27 @@ func (f *File) Update(edit func(*Notes)) {
 	next.StoreIDs = maps.Clone(next.StoreIDs)
 	edit(&next)
 	f.current.Store(&next)
-	data, err := json.Marshal(next)
+	if err := f.save(); err != nil {
+		f.logger.Warn("cannot save notes", "path", f.Path, "error", err)
+	}
+}
+
+// SaveIfPending repeats a failed write. No later Update need come, because callers compare with Get first.
+func (f *File) SaveIfPending() error {
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
+	if !f.isPending {
+		return nil
+	}
+	return f.save()
+}
+
+// save requires updateMutex.
+func (f *File) save() error {
+	data, err := json.Marshal(f.Get())
 	if err == nil {
 		err = renameio.WriteFile(f.Path, data, 0o600)
 	}
-	if err != nil {
-		f.logger.Warn("cannot save notes", "path", f.Path, "error", err)
-	}
+	f.isPending = err != nil
+	return err
 }

@@ -82,6 +82,31 @@ func TestUploadThroughACacheIsAcknowledgedOnlyWhenItIsDurableAtTheVoters(t *test
 	require.True(t, cluster.A.HasValidCopy(oversized) && cluster.B.HasValidCopy(oversized))
 }
 
+func TestUploadThroughACacheCountsTowardTheQuotaUntilTheVotersDeleteIt(t *testing.T) {
+	cluster := objectsynctest.StartClusterWithCache(t, cacheCapacity)
+	cache, object := cluster.C, objecttest.GenerateObject(2*cacheCapacity)
+	isCharged := func() bool {
+		objects := []blobstore.Object{{Size: objectsynctest.UploadQuota}}
+		return api.GetCode(cache.LFS.CheckUploadQuota(objecttest.Repository, "alice", objects)) == api.CodeTooLarge
+	}
+	collectGarbage := func(replica *objectsynctest.Replica) error {
+		_, err := replica.Collector.CollectGarbage(t.Context(), 0)
+		return err
+	}
+	require.NoError(t, cache.LFS.ChargeUpload(objecttest.Repository, "alice", object.Object, func() error { return cache.Upload(object) }))
+	objecttest.WaitUntil(t, "the object is evicted", func() bool { return !cache.HasValidCopy(object) })
+	require.NoError(t, collectGarbage(cache))
+	require.True(t, isCharged(), "after the eviction")
+
+	require.NoError(t, collectGarbage(cluster.A))
+	require.NoError(t, collectGarbage(cache))
+	require.True(t, isCharged(), "while b has the object")
+
+	require.NoError(t, collectGarbage(cluster.B))
+	require.NoError(t, collectGarbage(cache))
+	require.False(t, isCharged(), "after both voters have deleted it")
+}
+
 func TestNoVoterWaitsForASilentCacheOrReliesOnItsCopy(t *testing.T) {
 	cluster := objectsynctest.StartClusterWithCache(t, cacheCapacity)
 	cached := cluster.StoreObject(cluster.C)

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -72,7 +73,8 @@ func (s *Service) findUnrecorded(ctx context.Context, repository string, found s
 	sizes, err := s.LFS.StatLFS(ctx, repository, unrecorded)
 	for index, size := range sizes {
 		target := &found.targets[found.indexes[unrecorded[index]]]
-		if size < 0 && target.UseCount == 0 {
+		// A concurrent purge may have written the tombstone since readRecords.
+		if target.WasPurged = size == lfssync.PurgedSize; size < 0 && target.UseCount == 0 && !target.WasPurged {
 			return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s. Nothing was purged.", repository, target.OID)
 		}
 		target.Size = max(size, 0)

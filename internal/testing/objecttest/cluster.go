@@ -135,6 +135,8 @@ type Replica struct {
 	ContactID           atomic.Uint64
 	// BeforePropose, if set, runs once before this replica's next command.
 	BeforePropose atomic.Pointer[func()]
+	// BeforeReadBarrier, if set, runs in each of this replica's read barriers. What it commits is a command that was not applied yet.
+	BeforeReadBarrier atomic.Pointer[func()]
 }
 
 // FaultyStore is a directory store that can be taken down.
@@ -320,6 +322,9 @@ func (r *Replica) GetStatus() consensus.Status {
 
 // ReadBarrier implements state.Log.
 func (r *Replica) ReadBarrier(context.Context) error {
+	if hook := r.BeforeReadBarrier.Load(); hook != nil {
+		(*hook)()
+	}
 	if r.IsCutOff.Load() {
 		return consensus.ErrNoQuorum
 	}

@@ -17,6 +17,9 @@ import (
 	"causal.example/causal/internal/testing/objecttest"
 )
 
+// UploadQuota is the upload quota of every replica, in bytes.
+const UploadQuota = 64 << 20
+
 // Replica is a replica with all components of object replication.
 type Replica struct {
 	*objecttest.Replica
@@ -44,7 +47,7 @@ func startCluster(t *testing.T, storeNames string, cacheCapacity int64) *objectt
 		}
 		service, err := objectsync.New(objectsync.Config{
 			Name: replica.Name, Directory: replica.Directory, State: replica.State, Git: replica.GitStore, LFS: store,
-			Network: replica.Network, Logger: replica.Logger, ScrubPeriod: time.Hour,
+			Network: replica.Network, Logger: replica.Logger, ScrubPeriod: time.Hour, UploadQuota: UploadQuota,
 		})
 		require.NoError(t, err)
 		return &Replica{Replica: replica, Service: service}

@@ -42,6 +42,7 @@ const (
 	KindNote     Kind = "note"     // A push by stock git that changes only mergeable files.
 	KindFetch    Kind = "fetch"    // A fetch by stock git.
 	KindBranch   Kind = "branch"   // A read of the tip of a branch that KindPush writes.
+	KindUpload   Kind = "upload"   // An upload of a large LFS object as a delta, before its push.
 	KindDownload Kind = "download" // A download of the LFS object of a link that the replica listed.
 	KindCollect  Kind = "collect"  // A garbage collection.
 	KindBackup   Kind = "backup"   // A backup of the cluster.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"testing/iotest"
@@ -18,6 +19,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/testing/faults/history"
 )
 
 const (
@@ -86,19 +88,21 @@ func (a asset) upload(ctx context.Context, replicaClient *client.Client) error {
 	return observer.checkResult(replicaClient.Upload(ctx, transfer, content))
 }
 
-// uploadAhead sends a large asset before its push, and returns only a wrong answer. The encoding and the pause after
-// the cut are the client's time, which must not count toward the replica's refusal. The push repeats a failed upload plainly.
-func (s *session) uploadAhead(large asset) error {
-	ctx, cancel := context.WithTimeout(context.Background(), largeUploadTimeout)
-	defer cancel()
-	err := large.upload(ctx, s.getClient())
-	if err == nil {
-		s.lastLargeAsset.Store(&asset{text: large.text, isLarge: true, object: large.object})
-	}
-	if !errors.Is(err, errWrongTransfer) {
-		return nil
-	}
-	return err
+// uploadAhead sends a large asset before its push, as an operation of its own, whose code the checker judges. The encoding
+// and the pause after the cut are the client's time, which must not count toward the replica's refusal of the push.
+func (s *session) uploadAhead(large asset) *history.Operation {
+	defer func(timeout time.Duration) { s.attemptTimeout = timeout }(s.attemptTimeout)
+	s.attemptTimeout = largeUploadTimeout
+	return s.attempt(context.Background(), request{history.Operation{Kind: history.KindUpload}, func(ctx context.Context, _ *history.Operation) error {
+		err := large.upload(ctx, s.getClient())
+		if err == nil {
+			s.lastLargeAsset.Store(&asset{text: large.text, isLarge: true, object: large.object})
+		} else if ctx.Err() != nil && !errors.Is(err, errWrongTransfer) {
+			// err may be the valid refusal of a base or a prefix, after which the client had no time for another format.
+			return &client.TransportError{Cause: ctx.Err()}
+		}
+		return err
+	}})
 }
 
 // download verifies the replica's copy of the asset.
@@ -177,12 +181,27 @@ func (t cuttingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	switch transfer.status = response.StatusCode; {
-	case transfer.status == http.StatusBadRequest || transfer.status == http.StatusInternalServerError:
+	case !isValidStatus(request.Method, query, transfer.status):
 		transfer.violation = cmp.Or(transfer.violation, fmt.Errorf("%s %s has status %d", request.Method, request.URL.RequestURI(), transfer.status))
 	case transfer.status == http.StatusOK && isCut:
 		response.Body = cutBody(response.Body)
 	}
 	return response, nil
+}
+
+// isValidStatus reports whether a replica may answer a correct transfer with status. It may lack an upload's base or
+// prefix, or the memory for its decoder. A download falls back to a plain body by itself.
+func isValidStatus(method string, query url.Values, status int) bool {
+	switch isUpload := method == http.MethodPut; status {
+	case http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return true
+	case http.StatusNotFound:
+		return isUpload && query.Has(api.TransferBaseParameter)
+	case http.StatusConflict:
+		return isUpload && (query.Get(api.TransferOffsetParameter) != "0" || query.Has(api.TransferEncodingParameter))
+	default:
+		return false
+	}
 }
 
 // cutBody consumes body, and returns one that fails cutDistance bytes before its end.

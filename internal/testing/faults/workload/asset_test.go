@@ -20,7 +20,8 @@ import (
 func TestWrongAnswerToAnEncodedTransferIsAFailure(t *testing.T) {
 	t.Parallel()
 	large := asset{text: "edit", isLarge: true}.withIdentity()
-	for _, isFaulty := range []bool{false, true} {
+	for _, code := range []api.Code{"", api.CodeInternal, api.CodeInvalid, api.CodeNotFound} {
+		isFaulty := code != ""
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)
 			isWrong := isFaulty && request.URL.Query().Has(api.TransferEncodingParameter)
@@ -30,8 +31,8 @@ func TestWrongAnswerToAnEncodedTransferIsAFailure(t *testing.T) {
 				actions := map[string]client.Action{"upload": action, "download": action}
 				_ = json.NewEncoder(writer).Encode(map[string]any{"objects": []any{map[string]any{"oid": large.object.OID, "actions": actions}}})
 			case request.Method == http.MethodPut && isWrong:
-				writer.WriteHeader(http.StatusInternalServerError)
-				_ = json.NewEncoder(writer).Encode(api.Refusef(api.CodeInternal, "injected"))
+				writer.WriteHeader(code.GetHTTPStatus())
+				_ = json.NewEncoder(writer).Encode(api.Refusef(code, "injected"))
 			case request.Method == http.MethodGet && isWrong:
 				_, _ = writer.Write(bytes.Repeat([]byte("x"), int(large.object.Size)-offset))
 			case request.Method == http.MethodGet:
@@ -45,7 +46,7 @@ func TestWrongAnswerToAnEncodedTransferIsAFailure(t *testing.T) {
 		require.NoError(t, err)
 		uploadErr, downloadErr := large.upload(t.Context(), replicaClient), large.download(t.Context(), replicaClient, t.TempDir())
 		if isFaulty {
-			require.ErrorContains(t, uploadErr, "status 500")
+			require.ErrorContains(t, uploadErr, "status "+strconv.Itoa(code.GetHTTPStatus()))
 			require.ErrorContains(t, downloadErr, "wrong bytes")
 		} else {
 			require.NoError(t, uploadErr)

@@ -39,9 +39,10 @@ type change struct {
 	files   []history.File
 	// asset is the LFS object that an edit adds.
 	asset *asset
-	// uploadViolation is the wrong answer that a large asset's upload got.
-	uploadViolation error
-	hasUnlock       bool
+	// deltaReplica is the replica that has acknowledged the upload of a large asset, or empty. A push there uploads nothing
+	// until it is refused for a missing object, since a plain upload would replace a delta that the replica has lost.
+	deltaReplica string
+	hasUnlock    bool
 }
 
 // newEdit returns a child of parent that gives a file new content.
@@ -49,7 +50,9 @@ func (s *session) newEdit(parent commit, path string) *change {
 	id := s.newID()
 	edit := &change{asset: new(s.newEditedAsset(id))}
 	if edit.asset.isLarge {
-		edit.uploadViolation = s.uploadAhead(*edit.asset)
+		if upload := s.uploadAhead(*edit.asset); upload.Code == history.Accepted {
+			edit.deltaReplica = upload.Replica
+		}
 	}
 	blob := edit.pack.AddBlob(edit.asset.pointer)
 	s.objects.Store(blob.String(), *edit.asset)
@@ -89,11 +92,8 @@ func (s *session) newPushRequest(kind history.Kind, name string, oldTip oid.ID, 
 		OldTip: oldTip.String(), HasUnlock: change.hasUnlock, Files: change.files,
 	}
 	return request{template, func(ctx context.Context, operation *history.Operation) error {
-		if change.asset != nil {
-			err := change.uploadViolation
-			if err == nil {
-				err = s.getClient().UploadObject(ctx, change.asset.object, bytes.NewReader(change.asset.generateContent()))
-			}
+		if change.asset != nil && change.deltaReplica != operation.Replica {
+			err := s.getClient().UploadObject(ctx, change.asset.object, bytes.NewReader(change.asset.generateContent()))
 			if operation.UploadEnd = s.GetTime(); err != nil {
 				if code := api.GetCode(err); code == api.CodeOutcomeUnknown {
 					return api.Refusef(api.CodeUnavailable, "upload: %v", err) // The push was not sent.
@@ -102,6 +102,9 @@ func (s *session) newPushRequest(kind history.Kind, name string, oldTip oid.ID, 
 			}
 		}
 		messages, err := s.sendPush(ctx, push)
+		if api.GetCode(err) == api.CodeMissingObject {
+			change.deltaReplica = ""
+		}
 		if err != nil {
 			return err
 		}
