@@ -23,6 +23,9 @@ type memoryCommit struct {
 	sequence     int
 	tree         memoryTree
 	entriesByKey map[filekey.Key][]chain.Entry
+	// directoriesByKey and ancestors are nil until their first use.
+	directoriesByKey map[filekey.Key]string
+	ancestors        map[oid.ID]bool
 }
 
 // memoryHistory implements chain.History on flat trees.
@@ -93,7 +96,11 @@ func (h *memoryHistory) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	if ancestor.IsZero() || descendant.IsZero() {
 		panic("IsAncestor received oid.Zero")
 	}
-	return h.listAncestors(descendant)[ancestor], nil
+	stored := h.commits[descendant]
+	if stored.ancestors == nil {
+		stored.ancestors = h.listAncestors(descendant)
+	}
+	return stored.ancestors[ancestor], nil
 }
 
 func (h *memoryHistory) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
@@ -113,14 +120,16 @@ func (h *memoryHistory) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry
 }
 
 func (h *memoryHistory) FindDirectory(commit oid.ID, key filekey.Key) (string, error) {
-	for filePath := range h.commits[commit].tree {
-		for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
-			if filekey.FromPath(directory) == key {
-				return directory, nil
+	stored := h.commits[commit]
+	if stored.directoriesByKey == nil {
+		stored.directoriesByKey = map[filekey.Key]string{}
+		for filePath := range stored.tree {
+			for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
+				stored.directoriesByKey[filekey.FromPath(directory)] = directory
 			}
 		}
 	}
-	return "", nil
+	return stored.directoriesByKey[key], nil
 }
 
 func (h *memoryHistory) ListAttributeFiles(commit oid.ID) (entries []chain.Entry, err error) {

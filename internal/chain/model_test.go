@@ -97,6 +97,7 @@ type walk struct {
 // without the overwrite option. As long as a scope's contents are unique, it
 // also checks that nothing safe is refused.
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
 	for _, allowsRepeat := range []bool{false, true} {
 		t.Run(fmt.Sprintf("reverts_and_deletes=%t", allowsRepeat), func(t *testing.T) {
 			t.Parallel()

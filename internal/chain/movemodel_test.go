@@ -78,6 +78,7 @@ type moveWalk struct {
 // checks that no tip has two copies of an asset or loses an edit, that edits never diverge, that a change with its
 // locks is accepted, and that a planned carry is accepted and makes its files lockable.
 func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
+	t.Parallel()
 	for _, hasSidecars := range []bool{false, true} {
 		t.Run(fmt.Sprintf("sidecars=%t", hasSidecars), func(t *testing.T) {
 			t.Parallel()

@@ -25,6 +25,7 @@ var planBranches = []string{"main", "A", "B", "R", "H"}
 // TestRandomPlansNeitherDuplicateNorSeparateAnAsset checks that no plan has an asset more often than its inputs or apart
 // from its sidecar, that one choice ends each conflict, and that the planned commit is accepted.
 func TestRandomPlansNeitherDuplicateNorSeparateAnAsset(t *testing.T) {
+	t.Parallel()
 	for _, hasSidecars := range []bool{false, true} {
 		t.Run(fmt.Sprintf("sidecars=%t", hasSidecars), func(t *testing.T) {
 			t.Parallel()
