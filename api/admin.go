@@ -32,6 +32,9 @@ type User struct {
 	Tokens []Token         `json:"tokens"`
 	// Quota has the limits that an admin has set. The others are those of DefaultQuota.
 	Quota Quota `json:"quota,omitzero"`
+	// Identity is the provider's account with which the user signs in. IsDisabled refuses that sign-in.
+	Identity   Identity `json:"identity,omitzero"`
+	IsDisabled bool     `json:"is_disabled,omitempty"`
 }
 
 // UserList is the reply to GET /api/v1/users.
@@ -59,15 +62,22 @@ type Token struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// IsSuspended marks a token from a backup. It is refused until POST /api/v1/users/{user}/resume.
 	IsSuspended bool `json:"is_suspended,omitempty"`
+	// IsReadOnly limits the token to the read role.
+	IsReadOnly bool `json:"is_read_only,omitempty"`
+	// IsSession marks a browser's sign-in, which only the pages accept.
+	IsSession bool `json:"is_session,omitempty"`
+	// ParentID is the token with which its user created this one. Revoking that revokes this.
+	ParentID string `json:"parent_id,omitempty"`
 	// Secret is the Basic password. Only the reply to CreateTokenRequest has it.
 	Secret string `json:"secret,omitempty"`
 }
 
-// CreateTokenRequest is the body of POST /api/v1/users/{user}/tokens.
+// CreateTokenRequest is the body of POST /api/v1/users/{user}/tokens, which users may send for themselves.
 type CreateTokenRequest struct {
 	Label string `json:"label,omitempty"`
-	// ExpiresAt is zero for a token that never expires.
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// A zero ExpiresAt selects the latest that the caller may ask for. For a cluster admin that is never.
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	IsReadOnly bool      `json:"is_read_only,omitempty"`
 }
 
 // OffboardReply is the reply to POST /api/v1/users/{user}/offboard, which

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/maintenance"
 	"causal.example/causal/internal/server/outage"
+	"causal.example/causal/internal/server/signin"
 	"causal.example/causal/internal/storage/diskspace"
 )
 
@@ -35,6 +36,7 @@ func (r *replica) listenToClients() error {
 		Maintenance:      maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
 		ListReplicas:     newURLDirectory(r.network, observer, r.settings.HTTP.PublicURL).listReplicas,
 		FeedHistoryBytes: divideMemory(r.settings.GetMemoryLimit()).feedHistory,
+		Provider:         signin.New(r.settings.OIDC, r.settings.HTTP.PublicURL, r.logger),
 		GetClusterStatus: observer.getClusterStatus,
 		Metrics:          metrics.newHandler(),
 		ObserveRequest:   metrics.observeRequest,

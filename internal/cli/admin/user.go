@@ -32,6 +32,8 @@ func newUserCommand() *cobra.Command {
 		newUserQuotaCommand(&remote),
 		remote.newCommand("usage", "List how much of their quotas the users take, the highest first", listQuotaUsages),
 		newUserResumeCommand(&remote),
+		newUserLinkCommand(&remote),
+		remote.newCommand("unlink NAME", "End a user's sign-in at the identity provider, with its tokens and groups", unlinkUser),
 		newUserBootstrapCommand(),
 		newGroupCommand("token", "Manage a user's tokens",
 			newTokenCreateCommand(&remote),
@@ -45,13 +47,15 @@ func newUserCommand() *cobra.Command {
 
 // tokenOptions holds the flags of a new token.
 type tokenOptions struct {
-	label    string
-	lifetime time.Duration
+	label      string
+	lifetime   time.Duration
+	isReadOnly bool
 }
 
 func (o *tokenOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.label, "label", "", "`TEXT` that tells the user's tokens apart")
-	command.Flags().DurationVar(&o.lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default: no expiry)")
+	command.Flags().DurationVar(&o.lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default: the longest allowed, which for an admin has no expiry)")
+	command.Flags().BoolVar(&o.isReadOnly, "read-only", false, "limit the token to the read role")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("expires-in") && o.lifetime < time.Second {
 			return errors.New("--expires-in must be at least 1s")
@@ -62,7 +66,7 @@ func (o *tokenOptions) addFlags(command *cobra.Command) {
 
 // createToken prints the secret of a new token for the user arguments[0].
 func (o *tokenOptions) createToken(command *cobra.Command, server *client.Client, arguments []string) error {
-	request := api.CreateTokenRequest{Label: o.label}
+	request := api.CreateTokenRequest{Label: o.label, IsReadOnly: o.isReadOnly}
 	if o.lifetime != 0 {
 		request.ExpiresAt = time.Now().Add(o.lifetime)
 	}
@@ -202,9 +206,15 @@ func listTokens(command *cobra.Command, server *client.Client, arguments []strin
 		if token.IsSuspended {
 			expiry = "suspended"
 		}
-		rows = append(rows, []string{token.ID, token.CreatedAt.Format(time.RFC3339), expiry, token.Label})
+		access := "write"
+		if token.IsSession {
+			access = "pages"
+		} else if token.IsReadOnly {
+			access = "read"
+		}
+		rows = append(rows, []string{token.ID, token.CreatedAt.Format(time.RFC3339), expiry, access, token.Label})
 	}
-	return printTable(command, isStale, []string{"ID", "CREATED", "EXPIRES", "LABEL"}, rows)
+	return printTable(command, isStale, []string{"ID", "CREATED", "EXPIRES", "ACCESS", "LABEL"}, rows)
 }
 
 func revokeToken(command *cobra.Command, server *client.Client, arguments []string) error {

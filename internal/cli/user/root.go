@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/command/lock"
 	"causal.example/causal/internal/cli/user/command/locks"
 	"causal.example/causal/internal/cli/user/command/log"
+	"causal.example/causal/internal/cli/user/command/login"
 	"causal.example/causal/internal/cli/user/command/merge"
 	"causal.example/causal/internal/cli/user/command/prune"
 	"causal.example/causal/internal/cli/user/command/rescue"
@@ -87,7 +88,7 @@ func newRootCommand(a *invocation.Invocation) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&a.IsJSON, "json", false, "print the result, notices and errors as JSON")
 	root.AddCommand(
-		clone.NewCommand(a), setup.NewCommand(a),
+		login.NewCommand(a), clone.NewCommand(a), setup.NewCommand(a),
 		lock.NewCommand(a), submit.NewCommand(a), unlock.NewCommand(a), edit.NewCommand(a),
 		status.NewCommand(a), locks.NewCommand(a), log.NewCommand(a),
 		merge.NewCommand(a), abort.NewCommand(a), rescue.NewCommand(a), restore.NewCommand(a), resend.NewCommand(a),

@@ -61,6 +61,18 @@ func New(database *state.Database, logger *slog.Logger) *Service {
 // Git erase a stored credential that may be valid.
 func (s *Service) Authenticate(ctx context.Context, userName, password string) (caller state.Caller, baseRevision string, err error) {
 	secret, baseRevision := api.SplitPassword(password)
+	if caller, err = s.authenticateSecret(ctx, userName, secret, false); err != nil {
+		return state.Caller{}, "", err
+	}
+	return caller, baseRevision, nil
+}
+
+// AuthenticateSession is Authenticate for a secret of SignIn.
+func (s *Service) AuthenticateSession(ctx context.Context, userName, secret string) (state.Caller, error) {
+	return s.authenticateSecret(ctx, userName, secret, true)
+}
+
+func (s *Service) authenticateSecret(ctx context.Context, userName, secret string, expectsSession bool) (_ state.Caller, err error) {
 	userName = strings.ToLower(userName)
 	hash := hashSecret(secret)
 
@@ -70,7 +82,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 		user, _ := state.UserKey(userName).Get(view)
 		isKnown, isAdmin = false, user.IsAdmin
 		for index := range user.Tokens {
-			if subtle.ConstantTimeCompare(user.Tokens[index].Hash[:], hash[:]) == 1 {
+			if subtle.ConstantTimeCompare(user.Tokens[index].Hash[:], hash[:]) == 1 && user.Tokens[index].IsSession == expectsSession {
 				token, isKnown = user.Tokens[index], true
 			}
 		}
@@ -81,12 +93,18 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 	}
 	switch {
 	case err != nil:
-		return state.Caller{}, "", err
+		return state.Caller{}, err
+	case expectsSession && (!isKnown || isExpired(token)):
+		return state.Caller{}, api.Refusef(api.CodeUnauthenticated, "Your session has ended. Sign in again.")
 	case !isKnown:
-		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated, "The user name or the token is wrong, or the token has been revoked.")
+		return state.Caller{}, api.Refusef(api.CodeUnauthenticated, "The user name or the token is wrong, or the token has been revoked.")
 	case isExpired(token):
-		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated,
-			"The token of %s expired at %s. Ask an admin for a new one.", userName, token.ExpiresAt.UTC().Format(time.RFC3339))
+		advice := "Ask an admin for a new one."
+		if token.IsFromSignIn {
+			advice = "Get a new one with:  git causal login"
+		}
+		return state.Caller{}, api.Refusef(api.CodeUnauthenticated,
+			"The token of %s expired at %s. %s", userName, token.ExpiresAt.UTC().Format(time.RFC3339), advice)
 	case token.IsSuspended:
 		advice := "An admin makes it work again with:  causald user resume " + userName
 		if isAdmin {
@@ -94,10 +112,10 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 				" --config FILE\nWith that token, make this one work again:  causald user resume " + userName
 		}
 		// A 401 would make Git erase the token.
-		return state.Caller{}, "", api.Refusef(api.CodeForbidden,
+		return state.Caller{}, api.Refusef(api.CodeForbidden,
 			"The server was restored to an earlier state, which suspended all tokens. Keep yours.\n%s", advice)
 	}
-	return state.Caller{Name: userName, TokenID: token.ID}, baseRevision, nil
+	return state.Caller{Name: userName, TokenID: token.ID}, nil
 }
 
 // Authorize returns the caller's role in a repository, or a refusal if it is

@@ -38,7 +38,7 @@ func (s *Service) ListGroups(ctx context.Context, caller state.Caller) (list api
 
 // EditGroup adds and removes members in one command. It creates the group if it is new and request removes nobody.
 func (s *Service) EditGroup(ctx context.Context, caller state.Caller, groupName string, request api.EditGroupRequest) (described api.Group, err error) {
-	name, err := parseAccountName("Group", groupName)
+	name, err := ParseAccountName("Group", groupName)
 	if err != nil {
 		return api.Group{}, err
 	}
@@ -113,8 +113,8 @@ func setGroupRole(txn *state.Txn, group state.Group, repository string, role sta
 	}
 }
 
-// writeMember stores user with the roles of their groups.
-func writeMember(txn *state.Txn, user state.User) {
+// writeMember stores user with the roles of their groups, and returns the stored record.
+func writeMember(txn *state.Txn, user state.User) state.User {
 	user.GroupRoles = map[string]state.Role{}
 	for _, name := range user.Groups {
 		group, _ := state.GroupKey(name).Get(txn)
@@ -123,6 +123,7 @@ func writeMember(txn *state.Txn, user state.User) {
 		}
 	}
 	state.UserKey(user.Name).Put(txn, user)
+	return user
 }
 
 // auditMembership writes to the log of each repository in which a role or a rule can depend on group.

@@ -13,7 +13,7 @@ import (
 func (s *Service) ListRepositories(ctx context.Context, caller state.Caller) (list api.RepositoryList, isStale bool, err error) {
 	list.Repositories = []api.Repository{}
 	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
-		user, err := caller.GetUser(view)
+		user, _, err := caller.GetUserAndToken(view)
 		for repository := range state.Repositories.Scan(view) {
 			if user.GetRole(repository.Name) >= state.RoleRead {
 				list.Repositories = append(list.Repositories, describeRepository(repository))

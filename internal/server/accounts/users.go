@@ -2,19 +2,10 @@ package accounts
 
 import (
 	"context"
-	"crypto/rand"
-	"slices"
 	"strings"
-	"unicode"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/storage/state"
-)
-
-const (
-	// secretPrefix lets secret scanners recognize a token.
-	secretPrefix  = "causal_"
-	tokenIDLength = 12
 )
 
 // GetUser describes a user, to that user or to a cluster admin.
@@ -46,7 +37,7 @@ func (s *Service) ListUsers(ctx context.Context, caller state.Caller) (list api.
 
 // CreateUser creates a user without tokens or roles.
 func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request api.CreateUserRequest) (api.User, error) {
-	name, err := parseAccountName("User", request.Name)
+	name, err := ParseAccountName("User", request.Name)
 	if err != nil {
 		return api.User{}, err
 	}
@@ -70,7 +61,7 @@ func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request a
 // BootstrapAdmin makes userName a cluster admin, creating the user if needed,
 // and returns a new token. Its caller must have proved control of a replica.
 func (s *Service) BootstrapAdmin(ctx context.Context, userName string) (api.Token, error) {
-	name, err := parseAccountName("User", userName)
+	name, err := ParseAccountName("User", userName)
 	if err != nil {
 		return api.Token{}, err
 	}
@@ -103,6 +94,7 @@ const ActionOffboard = "offboard"
 
 // DisableUser removes all tokens and rights of another user, and audits that in the same command.
 // The account stays, so that its name in chains and audit entries is never reused by accident.
+// Its identity stays linked, so that a sign-in creates no second account.
 func (s *Service) DisableUser(ctx context.Context, caller state.Caller, userName string) (api.User, error) {
 	return s.editUser(ctx, caller, userName, "user disabled", caller.AuthorizeClusterAdmin, func(txn *state.Txn, user *state.User) error {
 		entry := api.AuditEntry{
@@ -112,7 +104,7 @@ func (s *Service) DisableUser(ctx context.Context, caller state.Caller, userName
 		for _, repository := range listAuditedRepositories(txn.GetView(), *user) {
 			txn.AppendAudit(repository, entry)
 		}
-		*user = state.User{Name: user.Name}
+		*user = state.User{Name: user.Name, Identity: user.Identity, IsDisabled: true}
 		return refuseOwnDemotion(caller, *user)
 	})
 }
@@ -131,41 +123,6 @@ func listAuditedRepositories(view *state.View, user state.User) []string {
 		return all
 	}
 	return accessible
-}
-
-// CreateToken returns a new token with its secret. It needs a cluster admin, so
-// that nobody can outlast a token's expiry by creating another.
-func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName string, request api.CreateTokenRequest) (api.Token, error) {
-	if len(request.Label) > MaxLabelLength || strings.ContainsFunc(request.Label, unicode.IsControl) {
-		return api.Token{}, api.Refusef(api.CodeInvalid, "A token's label has at most %d bytes and no control characters.", MaxLabelLength)
-	}
-	token, described := generateToken(request)
-	if isExpired(token) {
-		return api.Token{}, api.Refusef(api.CodeInvalid, "expires_at %v is in the past.", request.ExpiresAt)
-	}
-	if _, err := s.editUser(ctx, caller, userName, "token created", caller.AuthorizeClusterAdmin, func(_ *state.Txn, user *state.User) error {
-		return addToken(user, token)
-	}); err != nil {
-		return api.Token{}, err
-	}
-	return described, nil
-}
-
-// RevokeToken deletes a token, and with the last unsuspended one the suspended ones. Users may revoke their own.
-func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName, tokenID string) (api.User, error) {
-	authorize := func(reader state.Reader) error { return authorizeOwnerOrAdmin(reader, caller, userName) }
-	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(_ *state.Txn, user *state.User) error {
-		remaining := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return strings.EqualFold(token.ID, tokenID) })
-		if len(remaining) == len(user.Tokens) {
-			return api.Refusef(api.CodeNotFound, "User %s has no token with id %.100q.", user.Name, tokenID)
-		}
-		// Without the token that replaced them, deleteReplacedTokens would keep the suspended ones.
-		if slices.ContainsFunc(user.Tokens, isUnsuspended) && !slices.ContainsFunc(remaining, isUnsuspended) {
-			remaining = nil
-		}
-		user.Tokens = remaining
-		return nil
-	})
 }
 
 // editUser commits edit to an existing user if authorize allows it, and logs event.
@@ -201,7 +158,7 @@ func authorizeOwnerOrAdmin(reader state.Reader, caller state.Caller, userName st
 	if strings.ToLower(userName) != caller.Name {
 		return caller.AuthorizeClusterAdmin(reader)
 	}
-	_, err := caller.GetUser(reader)
+	_, _, err := caller.GetUserAndToken(reader)
 	return err
 }
 
@@ -221,8 +178,8 @@ func refuseOwnDemotion(caller state.Caller, edited state.User) error {
 	return nil
 }
 
-// parseAccountName takes "User" or "Group" as noun.
-func parseAccountName(noun, text string) (string, error) {
+// ParseAccountName returns the stored form of a name. It takes "User" or "Group" as noun.
+func ParseAccountName(noun, text string) (string, error) {
 	name := strings.ToLower(text)
 	if !userNamePattern.MatchString(name) {
 		return "", api.Refusef(api.CodeInvalid,
@@ -231,50 +188,13 @@ func parseAccountName(noun, text string) (string, error) {
 	return name, nil
 }
 
-// generateToken returns a new token in its stored form and with its secret.
-func generateToken(request api.CreateTokenRequest) (state.Token, api.Token) {
-	secret := secretPrefix + rand.Text()
-	token := state.Token{
-		ID:        strings.ToLower(rand.Text()[:tokenIDLength]),
-		Hash:      hashSecret(secret),
-		Label:     request.Label,
-		CreatedAt: getCurrentTime(),
-		ExpiresAt: request.ExpiresAt,
-	}
-	described := describeToken(token)
-	described.Secret = secret
-	return token, described
-}
-
-// addToken appends token, and drops the user's oldest expired one only above MaxTokensPerUser:
-// the replay of a provisional push takes an absent token for a revoked one.
-func addToken(user *state.User, token state.Token) error {
-	user.Tokens = append(slices.Clone(user.Tokens), token)
-	if len(user.Tokens) > MaxTokensPerUser {
-		if index := slices.IndexFunc(user.Tokens, isExpired); index >= 0 {
-			user.Tokens = slices.Delete(user.Tokens, index, index+1)
-		}
-	}
-	if len(user.Tokens) > MaxTokensPerUser {
-		return api.Refusef(api.CodeTooLarge, "User %s has reached the limit of %d tokens. Revoke one first.", user.Name, MaxTokensPerUser)
-	}
-	return nil
-}
-
 func describeUser(user state.User) api.User {
 	described := api.User{
 		Name: user.Name, IsAdmin: user.IsAdmin, Roles: describeRoles(user.Roles, user.GroupRoles), Groups: user.Groups,
-		Tokens: []api.Token{}, Quota: api.Quota(user.Quota),
+		Tokens: []api.Token{}, Quota: api.Quota(user.Quota), Identity: api.Identity(user.Identity), IsDisabled: user.IsDisabled,
 	}
 	for _, token := range user.Tokens {
 		described.Tokens = append(described.Tokens, describeToken(token))
 	}
 	return described
-}
-
-func describeToken(token state.Token) api.Token {
-	return api.Token{
-		ID: token.ID, Label: token.Label, CreatedAt: token.CreatedAt.UTC(), ExpiresAt: token.ExpiresAt.UTC(),
-		IsSuspended: token.IsSuspended,
-	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/server/signin"
 	"causal.example/causal/internal/storage/blobstore"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	Peer Peer `toml:"peer"`
 	// S3, if set, holds the LFS objects in place of the data directory.
 	S3 *blobstore.S3Config `toml:"s3,omitempty"`
+	// OIDC, if set, lets users sign in at an identity provider.
+	OIDC *signin.Config `toml:"oidc,omitempty"`
 }
 
 // Log configures the log on standard error.
@@ -124,6 +127,9 @@ func (c *Config) Validate() error {
 		validateAddresses("peer.seeds", c.Peer.Seeds),
 		validateAddresses("peer.address_overrides", c.Peer.AddressOverrides),
 		c.HTTP.validate(),
+	}
+	if c.OIDC != nil {
+		problems = append(problems, c.OIDC.Validate(c.HTTP.PublicURL))
 	}
 	if c.DataDirectory == "" {
 		problems = append(problems, errors.New("data_dir is empty"))

@@ -20,7 +20,7 @@ const (
 	// accessUser admits every user. The handler limits what each one sees.
 	accessUser
 	accessClusterAdmin
-	// accessDelegated leaves authentication to the handler, for pages with a sign-in form.
+	// accessDelegated leaves authentication to the handler, for pages with a sign-in form and for device sign-ins.
 	accessDelegated
 )
 

@@ -23,7 +23,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{"PUT " + userRoot + "/admin", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.setAdmin)},
 		{"PUT " + userRoot + "/quota", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.setQuota)},
 		{"GET " + apiRoot + "/quotas", accessClusterAdmin, list, serveQuery(h.listQuotas)},
-		{"POST " + userRoot + "/tokens", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.createToken)},
+		{"POST " + userRoot + "/tokens", accessUser, small, serveJSON(h, maxSmallBodySize, h.createToken)},
 		{"DELETE " + userRoot + "/tokens/{id}", accessUser, small, serveJSON(h, maxSmallBodySize, h.revokeToken)},
 		{"POST " + userRoot + "/resume", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.resumeTokens)},
 		{"POST " + userRoot + "/offboard", accessClusterAdmin, h.gates.batch, serveJSON(h, maxSmallBodySize, h.offboardUser)},

@@ -13,7 +13,7 @@ import (
 // listPageRoutes returns the routes of the web pages.
 func (h *Handler) listPageRoutes() []route {
 	pages := webui.New(webui.Config{
-		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger,
+		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger, Provider: h.config.Provider,
 		Browse:    browse.New(h.config.Database, h.config.Objects.GetGitAndLFS()),
 		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus, ListBacklogs: h.config.Objects.ListBacklogs,
 	})
@@ -29,6 +29,7 @@ func (h *Handler) listPageRoutes() []route {
 		})
 	}
 	// A transfer lasts as long as its client needs, so it takes no rendering slot. Package browse limits its work.
+	// The same holds for a wait for the identity provider, which package signin limits.
 	serveTransfer := func(call *exchange) error {
 		pages.ServeHTTP(call, call.request.WithContext(call.ctx))
 		return nil
@@ -36,6 +37,8 @@ func (h *Handler) listPageRoutes() []route {
 	return []route{
 		{webui.DownloadPattern, accessDelegated, h.gates.page, serveTransfer},
 		{webui.PreviewPattern, accessDelegated, h.gates.page, serveTransfer},
+		{webui.BeginPattern, accessDelegated, h.gates.page, serveTransfer},
+		{webui.CallbackPattern, accessDelegated, h.gates.page, serveTransfer},
 		{webui.Root, accessDelegated, h.gates.page, servePage},
 		{"GET /{$}", accessDelegated, h.gates.page, adaptHandler(webui.NewRootRedirect(http.StatusFound))},
 		// The redirect that http.ServeMux would add ignores X-Forwarded-Prefix.

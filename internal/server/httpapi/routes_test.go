@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 var (
 	documentedRoutePattern = regexp.MustCompile("(?m)^\\| `([A-Z]+ [^`?]+)[^`]*` \\| `(\\w+)` \\|")
 	accessNames            = map[access]string{
-		accessUser: "user", accessRead: "read", accessWrite: "write", accessAdmin: "admin", accessClusterAdmin: "cluster",
+		accessDelegated: "none", accessUser: "user", accessRead: "read", accessWrite: "write", accessAdmin: "admin", accessClusterAdmin: "cluster",
 	}
 )
 
@@ -53,11 +53,14 @@ func TestTheReferenceListsEveryRouteWithItsAccess(t *testing.T) {
 }
 
 // testCaller has the access levels from "user" up to level. "none" has a wrong token.
-type testCaller struct{ name, token, level string }
+type testCaller struct {
+	name, token, level string
+	isReadOnly         bool
+}
 
 var accessOrder = []string{"none", "user", "read", "write", "admin", "cluster"}
 
-// createCallers returns one caller per access level. Each of them is an admin of another repository.
+// createCallers returns one caller per access level, and two with read-only tokens. Each of them is an admin of another repository.
 func createCallers(t *testing.T, cluster *testcluster.Cluster, repository *testcluster.Repository) []testCaller {
 	admin, otherAdmin := repository.NewClient("admin", "a"), cluster.NewRepository().NewClient("admin", "a")
 	for user, role := range map[string]api.Role{"alice": api.RoleAdmin, "bob": api.RoleWrite, "carol": api.RoleRead} {
@@ -70,10 +73,16 @@ func createCallers(t *testing.T, cluster *testcluster.Cluster, repository *testc
 	for _, user := range []string{"alice", "bob", "carol", "dave"} {
 		require.NoError(t, otherAdmin.SetRole(t.Context(), user, api.RoleAdmin))
 	}
-	return []testCaller{
-		{"", "", "none"}, {"admin", token.Secret, "none"}, {"dave", token.Secret, "user"}, {"carol", cluster.Tokens["carol"], "read"},
-		{"bob", cluster.Tokens["bob"], "write"}, {"alice", cluster.Tokens["alice"], "admin"}, {"admin", cluster.Tokens["admin"], "cluster"},
+	callers := []testCaller{{"", "", "none", false}, {"admin", token.Secret, "none", false}, {"dave", token.Secret, "user", false}}
+	for user, level := range map[string]string{"carol": "read", "bob": "write", "alice": "admin", "admin": "cluster"} {
+		callers = append(callers, testCaller{user, cluster.Tokens[user], level, false})
 	}
+	for _, user := range []string{"bob", "admin"} {
+		token, err := repository.NewClient(user, "a").CreateToken(t.Context(), user, api.CreateTokenRequest{IsReadOnly: true})
+		require.NoError(t, err)
+		callers = append(callers, testCaller{user, token.Secret, "read", true})
+	}
+	return callers
 }
 
 func (c testCaller) fetchStatus(t *testing.T, method, url, body string) int {
@@ -107,13 +116,24 @@ func TestEveryRouteEnforcesItsRoleAndRepository(t *testing.T) {
 	repository := cluster.NewRepository()
 	callers := createCallers(t, cluster, repository)
 
+	_, err := repository.NewClient("admin", "a").CreateUser(t.Context(), api.CreateUserRequest{Name: "erin"})
+	require.NoError(t, err)
+
 	type testRequest struct{ pattern, body, required string }
 	requests := []testRequest{
 		{"GET " + gitRoot + "/info/refs?service=git-receive-pack", "", "write"},
 		{"POST " + lfsRoot + "/objects/batch", `{"operation": "upload"}`, "write"},
-		{"GET " + apiRoot + "/users/admin", "", "cluster"},
-		{"DELETE " + apiRoot + "/users/admin/tokens/absent", "", "cluster"},
+		{"GET " + apiRoot + "/users/erin", "", "cluster"},
+		{"POST " + apiRoot + "/users/erin/tokens", "{}", "cluster"},
+		{"DELETE " + apiRoot + "/users/erin/tokens/absent", "", "cluster"},
 	}
+	// These write without the write role, so their handlers refuse a read-only token.
+	ownWrites := []testRequest{
+		{"POST " + apiRoot + "/users/{user}/tokens", "{}", "user"},
+		{"DELETE " + apiRoot + "/users/{user}/tokens/absent", "", "user"},
+		{"POST " + repositoryRoot + "/locks/cancel", `{"scope": "default"}`, "read"},
+	}
+	requests = append(requests, ownWrites...)
 	for pattern, required := range readDocumentedRoutes(t) {
 		if strings.HasPrefix(pattern, "GET /debug/") {
 			pattern += "?seconds=1"
@@ -127,6 +147,9 @@ func TestEveryRouteEnforcesItsRoleAndRepository(t *testing.T) {
 			method, path, _ := strings.Cut(values.Replace(request.pattern), " ")
 			status := caller.fetchStatus(t, method, cluster.Replicas[0].URL+path, request.body)
 			expected := caller.getDenialStatus(request.required)
+			if caller.isReadOnly && slices.Contains(ownWrites, request) {
+				expected = http.StatusForbidden
+			}
 			if expected != 0 && status != expected {
 				t.Errorf("%s %s with %s access: status %d, expected %d", method, path, caller.level, status, expected)
 			}

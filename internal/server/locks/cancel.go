@@ -25,6 +25,9 @@ func (s *Service) CancelLockRequests(
 	}
 	user := request.Caller.Name
 	err = s.Evaluator.Update(ctx, request, state.RoleRead, func(current *evaluation.Session) error {
+		if err := request.Caller.RefuseReadOnly(current.Reader); err != nil {
+			return err
+		}
 		_, exists := current.Keys.Scope(body.Scope).Get(current.Reader)
 		if !exists && body.Scope != api.DefaultScope { // An empty repository has no scope yet.
 			return api.Refusef(api.CodeNotFound, "Scope %.80q does not exist.", body.Scope)

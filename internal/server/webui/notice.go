@@ -15,6 +15,8 @@ var notices = map[string]string{
 	"released-many": "The locks were released.",
 	"released-rest": "Some of the locks had already been released. The others are released now.",
 	"retracted":     "The edits were retracted.",
+	"revoked":       "The token was revoked.",
+	"approved":      "The code is confirmed. Return to your terminal.",
 }
 
 // setNotice selects the notice of the browser's next page by its key in notices.

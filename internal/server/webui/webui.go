@@ -4,7 +4,7 @@
 //
 //  1. A request without a session or Basic credentials gets only the sign-in form.
 //  2. requireUser checks the read role before any handler of a repository, and package repo the role of each action.
-//  3. Only a same-origin POST changes state.
+//  3. Only a same-origin POST changes state, and the provider's callback, which needs the cookie of its flow.
 //  4. Users' text reaches a page only through html/template.
 //  5. A user's file is served only as an opaque attachment, or as a PNG that this server has encoded.
 package webui
@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/server/signin"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -40,9 +41,11 @@ const (
 
 // Config lists what the pages are built on.
 type Config struct {
-	Accounts  *accounts.Service
-	Repo      *repo.Services
-	Browse    *browse.Service
+	Accounts *accounts.Service
+	Repo     *repo.Services
+	Browse   *browse.Service
+	// Provider is nil without an identity provider.
+	Provider  *signin.Provider
 	GetStatus func() consensus.Status
 	// GetClusterStatus is GetStatus, with a peer's view of the members if this replica has failed.
 	GetClusterStatus func(context.Context) consensus.Status
@@ -65,6 +68,10 @@ func New(config Config) http.Handler {
 	}
 	mux.Handle("GET "+Root+"sign-in", NewRootRedirect(http.StatusSeeOther))
 	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
+	if s.Provider != nil {
+		mux.Handle(BeginPattern, s.adaptHandler(s.beginProviderSignIn))
+		mux.Handle(CallbackPattern, s.adaptHandler(s.completeProviderSignIn))
+	}
 	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
 }
 
@@ -101,6 +108,11 @@ func (s *site) listRoutes() map[string]func(*visit) error {
 		"POST " + repositoryRoot + "release":  confirmAgainOnRefusal(s.releaseLocks, s.confirmRelease),
 		"GET " + repositoryRoot + "retract":   s.confirmRetract,
 		"POST " + repositoryRoot + "retract":  confirmAgainOnRefusal(s.retractLinks, s.confirmRetract),
+		"GET " + tokensPath:                   s.showTokens,
+		"POST " + tokensPath:                  confirmAgainOnRefusal(s.createToken, s.showTokens),
+		"POST " + accountRoot + "revoke":      confirmAgainOnRefusal(s.revokeToken, s.showTokens),
+		"GET " + DevicePath:                   confirmDevice,
+		"POST " + DevicePath:                  confirmAgainOnRefusal(s.approveDevice, confirmDevice),
 		"POST " + Root + "sign-out":           s.signOut,
 		Root:                                  refuseUnknownPage,
 	}
@@ -178,7 +190,7 @@ func (s *site) showError(v *visit, err error) {
 	}
 	v.page.Problem, v.page.status = "", refusal.Code.GetHTTPStatus()
 	if refusal.Code == api.CodeUnauthenticated {
-		err = showSignIn(v, refusal)
+		err = s.showSignIn(v, refusal)
 	} else {
 		err = v.render("error", http.StatusText(v.page.status), struct{ Message, Reason string }{refusal.Message, v.request.PostForm.Get("reason")})
 	}

@@ -31,6 +31,12 @@ type User struct {
 	// Groups has the names of the user's groups, and GroupRoles their highest role in each repository.
 	Groups     []string        `cbor:"6,keyasint,omitempty"`
 	GroupRoles map[string]Role `cbor:"7,keyasint,omitempty"`
+	// Identity is zero unless the user signs in at a provider. ProviderGroups are those of Groups that it last claimed.
+	Identity       Identity `cbor:"8,keyasint,omitzero"`
+	ProviderGroups []string `cbor:"9,keyasint,omitempty"`
+	// IsDisabled is set by offboarding, and IsSignInSuspended by a restore. Each refuses a sign-in with Identity.
+	IsDisabled        bool `cbor:"10,keyasint,omitempty"`
+	IsSignInSuspended bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Quota is the stored form of api.Quota.
@@ -63,6 +69,15 @@ type Token struct {
 	ExpiresAt time.Time `cbor:"5,keyasint,omitzero"`
 	// IsSuspended marks a token from a backup, which may have been revoked since.
 	IsSuspended bool `cbor:"6,keyasint,omitempty"`
+	// IsReadOnly limits the token to RoleRead.
+	IsReadOnly bool `cbor:"7,keyasint,omitempty"`
+	// ParentID is the token, other than a session, with which the user created this one.
+	ParentID string `cbor:"8,keyasint,omitempty"`
+	// IsFromSignIn marks a session of User.Identity, and each token that descends from one.
+	IsFromSignIn bool `cbor:"9,keyasint,omitempty"`
+	// IsSession marks a browser's cookie, which is no Basic password. It creates tokens of up to MaxChildLifetime.
+	IsSession        bool          `cbor:"10,keyasint,omitempty"`
+	MaxChildLifetime time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Caller is an authenticated user and the token that they presented.

@@ -62,6 +62,8 @@ const (
 	tablePendingRestore byte = 0x58
 	tableTombstone      byte = 0x60
 	tablePurgeIntent    byte = 0x61
+	tableIdentity       byte = 0x68
+	tableDeviceApproval byte = 0x69
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0

@@ -15,6 +15,9 @@ import (
 // isComplete is false if the user has another helper, a user name or a path setting, which only Git can apply.
 func (r *Remote) listCredentialFiles() (files []string, isComplete bool) {
 	for _, helper := range r.listUserHelpers() {
+		if slices.ContainsFunc(getFileHelpers(), func(own gitcli.Setting) bool { return own.Value == helper.Value }) {
+			continue // StoreLogin has added it for GetCredentialFile.
+		}
 		home := os.Getenv("HOME") // Git sets it on Windows.
 		if helper != (gitcli.Setting{Key: "credential.helper", Value: "store"}) || home == "" {
 			return nil, false
