@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -107,26 +108,28 @@ func TestWriteThatWasNeverSentIsUnavailable(t *testing.T) {
 }
 
 func TestFailoverRepeatsTheRequestIDAndStaysAtTheWorkingReplica(t *testing.T) {
-	requestIDs := make(chan string, 3)
-	record := func(handler http.HandlerFunc) string {
-		return startReplica(t, func(writer http.ResponseWriter, request *http.Request) {
-			requestIDs <- request.Header.Get(api.RequestIDHeader)
-			handler(writer, request)
-		})
-	}
-	replicaURLs := []string{record(neverReply), record(grantLock)}
-	c := newClient(t, client.Config{ReplicaURLs: replicaURLs, AttemptTimeout: 2 * time.Second})
-	for range 2 {
-		if _, err := c.Lock(t.Context(), api.LockRequest{}); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		network, requestIDs := newPipeNetwork(t), make(chan string, 3)
+		record := func(handler http.HandlerFunc) string {
+			return network.startReplica(func(writer http.ResponseWriter, request *http.Request) {
+				requestIDs <- request.Header.Get(api.RequestIDHeader)
+				handler(writer, request)
+			})
 		}
-	}
-	if first, retry, second := <-requestIDs, <-requestIDs, <-requestIDs; first == "" || retry != first || second == first {
-		t.Fatalf("the request ids are %q, %q and %q; expected only the first two to be equal", first, retry, second)
-	}
-	if c.GetReplicaURL() != replicaURLs[1] {
-		t.Fatalf("the preferred replica is %s; expected %s", c.GetReplicaURL(), replicaURLs[1])
-	}
+		replicaURLs := []string{record(neverReply), record(grantLock)}
+		c := network.newClient(client.Config{ReplicaURLs: replicaURLs, AttemptTimeout: 2 * time.Second})
+		for range 2 {
+			if _, err := c.Lock(t.Context(), api.LockRequest{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if first, retry, second := <-requestIDs, <-requestIDs, <-requestIDs; first == "" || retry != first || second == first {
+			t.Fatalf("the request ids are %q, %q and %q; expected only the first two to be equal", first, retry, second)
+		}
+		if c.GetReplicaURL() != replicaURLs[1] {
+			t.Fatalf("the preferred replica is %s; expected %s", c.GetReplicaURL(), replicaURLs[1])
+		}
+	})
 }
 
 func TestOnlyRetryTimeoutRepeatsAnAttempt(t *testing.T) {
@@ -208,35 +211,39 @@ func TestProbesLeaveOnlyASilentReplicaThatHasAnAlternative(t *testing.T) {
 			handleProbe(writer, request)
 		}
 	}
-	for name, testCase := range map[string]struct {
-		first, second http.HandlerFunc
-		expectedIndex int
-	}{
-		"a paused replica": {neverReply, grantLock, 1},
-		"a slow request":   {grantAfterProbes(grantLock), grantLock, 0},
-		"a congested link": {grantAfterProbes(neverReply), dropConnection, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			replicaURLs := []string{startReplica(t, testCase.first), startReplica(t, testCase.second)}
-			c := newClient(t, client.Config{ReplicaURLs: replicaURLs, ProbeTimeout: time.Second})
-			if _, err := c.Lock(t.Context(), api.LockRequest{}); err != nil || c.GetReplicaURL() != replicaURLs[testCase.expectedIndex] {
-				t.Fatalf("Lock returned %v at %s; expected a grant at %s", err, c.GetReplicaURL(), replicaURLs[testCase.expectedIndex])
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for name, testCase := range map[string]struct {
+			first, second http.HandlerFunc
+			expectedIndex int
+		}{
+			"a paused replica": {neverReply, grantLock, 1},
+			"a slow request":   {grantAfterProbes(grantLock), grantLock, 0},
+			"a congested link": {grantAfterProbes(neverReply), dropConnection, 0},
+		} {
+			network := newPipeNetwork(t)
+			replicaURLs := []string{network.startReplica(testCase.first), network.startReplica(testCase.second)}
+			c := network.newClient(client.Config{ReplicaURLs: replicaURLs, ProbeTimeout: time.Second})
+			_, err := c.Lock(t.Context(), api.LockRequest{})
+			require.NoError(t, err, name)
+			require.Equal(t, replicaURLs[testCase.expectedIndex], c.GetReplicaURL(), name)
+		}
+	})
 }
 
 func TestAttemptTimeoutGrowsWithTheSizeOfARelease(t *testing.T) {
-	const attemptTimeout = 50 * time.Millisecond
-	replicaURL := startReplica(t, func(writer http.ResponseWriter, request *http.Request) {
-		time.Sleep(4 * attemptTimeout)
-		grantLock(writer, request)
+	synctest.Test(t, func(t *testing.T) {
+		const attemptTimeout = 50 * time.Millisecond
+		network := newPipeNetwork(t)
+		replicaURL := network.startReplica(func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body) // A pipe has no buffer.
+			time.Sleep(4 * attemptTimeout)
+			grantLock(writer, request)
+		})
+		c := network.newClient(client.Config{ReplicaURLs: []string{replicaURL}, AttemptTimeout: attemptTimeout})
+		if _, err := c.Release(t.Context(), api.ReleaseRequest{LockIDs: make([]string, api.MaxBatchSize)}); err != nil {
+			t.Fatal(err)
+		}
 	})
-	c := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, AttemptTimeout: attemptTimeout})
-	if _, err := c.Release(t.Context(), api.ReleaseRequest{LockIDs: make([]string, api.MaxBatchSize)}); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestDownloadThatEndsEarlyIsNotCalledUnreachable(t *testing.T) {

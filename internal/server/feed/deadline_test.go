@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -62,20 +63,24 @@ func TestOnlyAStreamThatHasNotSentADueChangeEnds(t *testing.T) {
 }
 
 func TestASlowStreamEndsByItself(t *testing.T) {
-	r := newReplicaWithTimeout(t, 2*time.Second)
-	_, ended := r.startStalledWatch()
-	r.setHolder(api.DefaultScope, "alice", "A")
-	require.ErrorIs(t, <-ended, errStreamIsSlow)
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicaWithTimeout(t, 2*time.Second)
+		_, ended := r.startStalledWatch()
+		r.setHolder(api.DefaultScope, "alice", "A")
+		require.ErrorIs(t, <-ended, errStreamIsSlow)
+	})
 }
 
 func TestAFeedThatIsBehindItsStateEndsAllStreams(t *testing.T) {
-	r := newReplicaWithTimeout(t, time.Second)
-	watch := r.startWatch(Query{})
-	// The publisher gets no further change, as if it had stalled.
-	r.unsubscribe()
-	r.setHolder(api.DefaultScope, "alice", "A")
-	require.ErrorIs(t, <-watch.ended, errFeedIsBehind)
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicaWithTimeout(t, time.Second)
+		watch := r.startWatch(Query{})
+		// The publisher gets no further change, as if it had stalled.
+		r.unsubscribe()
+		r.setHolder(api.DefaultScope, "alice", "A")
+		require.ErrorIs(t, <-watch.ended, errFeedIsBehind)
 
-	resumed := Query{Repository: testRepository, Cursor: watch.cursor}
-	require.ErrorIs(t, r.Watch(t.Context(), resumed, newSubscriber(t)), errFeedIsBehind)
+		resumed := Query{Repository: testRepository, Cursor: watch.cursor}
+		require.ErrorIs(t, r.Watch(t.Context(), resumed, newSubscriber(t)), errFeedIsBehind)
+	})
 }

@@ -87,15 +87,22 @@ func BenchmarkSubmit(b *testing.B) {
 func TestConcurrentSubmitsLandAsMergesInFewCommands(t *testing.T) {
 	t.Parallel()
 	const submitCount = 32
+	branch := refname.BranchID{Repository: repotest.Repository, RefName: refname.DefaultBranch}
 	for _, isAccepted := range []bool{false, true} {
 		replica, base := startMovedBranch(t, api.DefaultBranch, 1)
 		oldTip, commits := replica.GetTip(refname.DefaultBranch), buildSubmits(replica, base, 0, submitCount, isAccepted)
-		replica.ProposeDelay = 500 * time.Millisecond
 		replica.CommandCount.Store(0)
+		// The first submit's command is in flight until all others are queued behind it.
+		var others sync.WaitGroup
+		replica.BeforePropose.Store(new(func() {
+			others.Go(func() { submitConcurrently(replica, api.DefaultBranch, commits[1:]) })
+			assert.Eventually(t, func() bool { return replica.Submits.CountQueued(branch) == submitCount-1 }, time.Minute, time.Millisecond)
+		}))
 
-		submitConcurrently(replica, api.DefaultBranch, commits)
+		submitConcurrently(replica, api.DefaultBranch, commits[:1])
+		others.Wait()
 
-		require.LessOrEqual(t, replica.CommandCount.Load(), int64(submitCount/4))
+		require.LessOrEqual(t, replica.CommandCount.Load(), int64(2))
 		git, tip := replica.OpenMain()
 		var secondParents []oid.ID
 		for tip != oldTip {
