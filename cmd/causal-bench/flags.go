@@ -144,7 +144,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
 	set.IntVar(&flags.scenario.AssetFilesPerKind, "asset-files", 0, "in assets, files of each kind (default: 128, or 6 at scale small)")
 	set.IntVar(&flags.scenario.SmallObjectCount, "small-objects", 0, "in assets, distinct small LFS objects (default: 1000000, or 500 at scale small)")
-	set.StringVar(&flags.scenario.GiteaExecutable, "gitea", "", "in assets, also measure stock Git LFS on this Gitea program")
+	set.StringVar(&flags.scenario.GiteaExecutable, "gitea", "", "in assets and clients, also measure stock Git LFS on this Gitea program")
 	set.StringSliceVar(&flags.scenario.SlowPaths, "slow-paths", nil, "in interference, run only these of: "+strings.Join(scenario.ListSlowPaths(), ","))
 	set.StringVar(&flags.scenario.ProfileDirectory, "profile-dir", "", "write profiles of the replicas and the driver to this directory")
 	set.DurationVar(&flags.scenario.TraceDuration, "trace", 0,

@@ -15,9 +15,9 @@ import (
 	"causal.example/causal/internal/testing/bench/protocol"
 )
 
-// measureGitea repeats the edits with stock Git and Git LFS on one Gitea server, across the same client links.
-func (a *assetBenchmark) measureGitea(ctx context.Context) (err error) {
-	if a.options.GiteaExecutable == "" {
+// runWithGitea calls run with a new Gitea server that has two users, and a directory for their clones. It does nothing without GiteaExecutable.
+func (s *session) runWithGitea(ctx context.Context, run func(address string, users []*protocol.User, directory string) error) (err error) {
+	if s.options.GiteaExecutable == "" {
 		return nil
 	}
 	directory, err := os.MkdirTemp("", "causal-gitea-")
@@ -25,7 +25,7 @@ func (a *assetBenchmark) measureGitea(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	server, err := gitea.Start(a.options.GiteaExecutable, directory, func(commandLine ...string) *exec.Cmd {
+	server, err := gitea.Start(s.options.GiteaExecutable, directory, func(commandLine ...string) *exec.Cmd {
 		return exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	})
 	if err != nil {
@@ -36,16 +36,28 @@ func (a *assetBenchmark) measureGitea(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	stockTeams := map[*assetTeam]*assetTeam{}
-	for _, team := range a.teams {
-		if stockTeams[team], err = cloneFromGitea(ctx, team, server.Address, users, directory); err != nil {
-			return err
+	return run(server.Address, users, directory)
+}
+
+func formatGiteaURL(address string, user *protocol.User) string {
+	return fmt.Sprintf("http://%s:%s@%s%s.git", user.Name, user.Token, address, gitea.RepositoryPath)
+}
+
+// measureGitea repeats the edits with stock Git and Git LFS on one Gitea server, across the same client links.
+func (a *assetBenchmark) measureGitea(ctx context.Context) error {
+	return a.runWithGitea(ctx, func(address string, users []*protocol.User, directory string) error {
+		var err error
+		stockTeams := map[*assetTeam]*assetTeam{}
+		for _, team := range a.teams {
+			if stockTeams[team], err = cloneFromGitea(ctx, team, address, users, directory); err != nil {
+				return err
+			}
 		}
-	}
-	_, _, err = a.runEdits(ctx, "crunch with Gitea", func(ctx context.Context, team *assetTeam, fileIndex, version int) error {
-		return a.editOnGitea(ctx, stockTeams[team], fileIndex, version)
+		_, _, err = a.runEdits(ctx, "crunch with Gitea", func(ctx context.Context, team *assetTeam, fileIndex, version int) error {
+			return a.editOnGitea(ctx, stockTeams[team], fileIndex, version)
+		})
+		return err
 	})
-	return err
 }
 
 // cloneFromGitea returns a copy of team whose artists have clones below directory, of a new branch with only the
@@ -60,7 +72,7 @@ func cloneFromGitea(ctx context.Context, team *assetTeam, address string, users 
 		member, clone := *artist, *artist.workingCopy
 		member.workingCopy, stock.artists[index] = &clone, &member
 		clone.directory = filepath.Join(directory, clone.user.Name)
-		clone.gitURL = fmt.Sprintf("http://%s:%s@%s%s.git", users[index].Name, users[index].Token, strings.TrimPrefix(linkURL, "http://"), gitea.RepositoryPath)
+		clone.gitURL = formatGiteaURL(strings.TrimPrefix(linkURL, "http://"), users[index])
 		if err := os.MkdirAll(filepath.Join(clone.directory, team.directory), 0o700); err != nil {
 			return nil, err
 		}

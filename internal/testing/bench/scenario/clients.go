@@ -71,6 +71,9 @@ func measureClients(ctx context.Context, s *session) (err error) {
 	if err := c.countProcesses(ctx); err != nil {
 		return err
 	}
+	if err := c.compareWithGitea(ctx); err != nil {
+		return err
+	}
 	if err := c.timeLargeAsset(ctx); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ type Options struct {
 	LargeAssetBytes int64
 	// AssetFilesPerKind and SmallObjectCount size the workload "assets". 0 selects the scale's.
 	AssetFilesPerKind, SmallObjectCount int
-	// GiteaExecutable, if set, makes "assets" repeat its edits with stock Git LFS on Gitea.
+	// GiteaExecutable, if set, makes "assets" and "clients" repeat their edits with stock Git LFS on Gitea.
 	GiteaExecutable string
 	// SlowPaths limits interference to some of its slow paths.
 	SlowPaths []string
