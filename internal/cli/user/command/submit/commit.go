@@ -2,8 +2,8 @@ package submit
 
 import (
 	"context"
+	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"sync"
 
@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	submitplan "causal.example/causal/internal/cli/user/plan/submit"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/selection"
@@ -28,68 +29,79 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-func (s *submitter) commitForSubmit(ctx context.Context, options commandline.SubmitOptions) error {
+// commitPlan has the changes that a submit may commit, and the user's choice among them.
+type commitPlan struct {
+	changes    []snapshot.Change
+	isSelected func(path string) bool
+}
+
+// planCommit scans the working tree once, and makes every refusal that precedes the commit. Its result is empty without options.Message.
+func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOptions) (plan commitPlan, _ error) {
 	if err := branches.RequireBranch(ctx, s.repo, options.BuildCommand()); err != nil {
-		return err
+		return plan, err
 	}
 	if options.Message == "" {
 		if len(options.Paths) > 0 && !options.Land {
-			return advice.Refuse(refusal.CodeUsage, "Paths choose what to commit, which needs a message.",
+			return plan, advice.Refuse(refusal.CodeUsage, "Paths choose what to commit, which needs a message.",
 				advice.NewRemedy("Add one", advice.Run("git causal submit -m", advice.ExampleMessage).With("", options.Paths...)))
 		}
-		return guard.RefuseCorruptions(ctx, s.repo, options, nil)
+		return plan, guard.RefuseCorruptions(ctx, s.repo, options, nil)
 	}
 	if err := privatebranch.UndoSoftResetOfCarry(ctx, s.repo); err != nil {
-		return err
+		return plan, err
 	}
 	selectors, err := selection.ParseSelectors(s.repo, options.Paths)
 	if err == nil {
 		err = refuseUnmatched(ctx, s.repo, options.Paths, selectors)
 	}
+	if err == nil {
+		err = guard.RefuseIgnoredFiles(ctx, s.repo, selectors)
+	}
 	if err != nil {
-		return err
+		return plan, err
 	}
-	if err := guard.RefuseIgnoredFiles(ctx, s.repo, selectors); err != nil {
-		return err
-	}
-	filter, isOtherSpelling := selection.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
-	isSelected := func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) }
 	s.storeLikelyEdits(ctx, selectors)
 	// The other half of a move can be anywhere, so even one named file needs the whole scan.
 	allChanges, err := snapshot.ListChanges(ctx, s.repo)
+	if err == nil {
+		plan, err = s.selectChanges(ctx, options, allChanges, selectors)
+	}
+	if err == nil {
+		err = refuseIncompleteSelection(ctx, s.repo, options, allChanges, plan)
+	}
 	if err != nil {
+		return plan, err
+	}
+	selected := slices.DeleteFunc(slices.Clone(plan.changes), func(change snapshot.Change) bool { return !plan.isSelected(change.Path) })
+	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selected, guard.GetChangedPath), oid.Zero); err != nil {
+		return plan, err
+	}
+	return plan, guard.RefuseCorruptions(ctx, s.repo, options, selected)
+}
+
+// selectChanges omits from allChanges what the user has not made, and refuses what the user may not have chosen.
+func (s *submitter) selectChanges(
+	ctx context.Context, options commandline.SubmitOptions, allChanges []snapshot.Change, selectors []pathspec.Selector,
+) (plan commitPlan, err error) {
+	if plan.changes, err = s.removeUnchosenFlaggedEdits(slices.Clone(allChanges), selectors); err != nil {
+		return plan, err
+	}
+	if plan.changes, err = privatebranch.RemoveUneditedCarries(ctx, s.repo, plan.changes, selectors); err != nil {
+		return plan, err
+	}
+	if err := guard.RefuseUnchosenChanges(ctx, s.repo, options, plan.changes, selectors); err != nil {
+		return plan, err
+	}
+	filter, isOtherSpelling := selection.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
+	plan.isSelected, err = filestate.SelectDirectorySidecars(s.repo, plan.changes, func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) })
+	return plan, err
+}
+
+func (s *submitter) applyCommit(ctx context.Context, plan commitPlan, message string) error {
+	if err := stageSubmodules(ctx, s.repo, s.reporter, plan.isSelected); err != nil {
 		return err
 	}
-	changes, err := s.removeUnchosenFlaggedEdits(slices.Clone(allChanges), selectors)
-	if err != nil {
-		return err
-	}
-	if changes, err = privatebranch.RemoveUneditedCarries(ctx, s.repo, changes, selectors); err != nil {
-		return err
-	}
-	if err := guard.RefuseUnchosenChanges(ctx, s.repo, options, changes, selectors); err != nil {
-		return err
-	}
-	if isSelected, err = filestate.SelectDirectorySidecars(s.repo, changes, isSelected); err != nil {
-		return err
-	}
-	if err := refuseHalfMove(ctx, s.repo, options, allChanges, changes, isSelected); err != nil {
-		return err
-	}
-	if err := refuseReplacedFiles(s.repo, options, changes, isSelected); err != nil {
-		return err
-	}
-	selectedChanges := slices.DeleteFunc(slices.Clone(changes), func(change snapshot.Change) bool { return !isSelected(change.Path) })
-	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selectedChanges, guard.GetChangedPath), oid.Zero); err != nil {
-		return err
-	}
-	if err := guard.RefuseCorruptions(ctx, s.repo, options, selectedChanges); err != nil {
-		return err
-	}
-	if err := stageSubmodules(ctx, s.repo, s.reporter, isSelected); err != nil {
-		return err
-	}
-	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, changes, options.Message, isSelected))
+	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected))
 }
 
 // storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not
@@ -120,49 +132,30 @@ func (s *submitter) removeUnchosenFlaggedEdits(changes []snapshot.Change, select
 	}), err
 }
 
-// refuseHalfMove refuses paths that select one half of an uncommitted move. Alone,
-// the old path would remove the asset from the branch, and the new one would fork it.
-func refuseHalfMove(
-	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions,
-	allChanges, eligibleChanges []snapshot.Change, isSelected func(path string) bool,
+// refuseIncompleteSelection refuses paths that select one half of an uncommitted move, or a directory without the delete of the file that it has replaced.
+func refuseIncompleteSelection(
+	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, allChanges []snapshot.Change, plan commitPlan,
 ) error {
-	if !slices.ContainsFunc(eligibleChanges, func(change snapshot.Change) bool { return !isSelected(change.Path) }) {
+	changedPaths := sliceutil.MapSlice(plan.changes, guard.GetChangedPath)
+	if !slices.ContainsFunc(changedPaths, func(path string) bool { return !plan.isSelected(path) }) {
 		return nil
 	}
 	moves, err := snapshot.ListMovesAmong(ctx, repo, allChanges)
 	if err != nil {
 		return err
 	}
-	omitted := slices.Compact(slices.Sorted(slices.Values(moves.ListConnected(isSelected))))
-	omitted = slices.DeleteFunc(omitted, isSelected)
-	if len(omitted) == 0 {
-		return nil
+	refuse := func(omitted []string, factFormat, description string) error {
+		options.Paths = slices.Concat(options.Paths, sliceutil.MapSlice(omitted, repo.GetRelativePath))
+		return advice.Refuse(refusal.CodeLocalEdits, fmt.Sprintf(factFormat, refusal.DescribePaths(omitted))+" Nothing was committed.",
+			advice.NewRemedy(description, options.BuildCommitCommand()))
 	}
-	options.Paths = slices.Concat(options.Paths, sliceutil.MapSlice(omitted, repo.GetRelativePath))
-	return advice.Refuse(refusal.CodeLocalEdits,
-		"These paths have half of a move, without "+refusal.DescribePaths(omitted)+". Nothing was committed.",
-		advice.NewRemedy("Submit both halves", options.BuildCommitCommand()))
-}
-
-// refuseReplacedFiles refuses paths in a directory that has replaced a file whose delete is not selected.
-// No commit can have both.
-func refuseReplacedFiles(repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change, isSelected func(path string) bool) error {
-	isSelectedDirectory := map[string]bool{}
-	for _, change := range changes {
-		for directory := path.Dir(change.Path); directory != "." && isSelected(change.Path); directory = path.Dir(directory) {
-			isSelectedDirectory[directory] = true
-		}
+	if omitted := submitplan.ListOmittedHalves(moves, plan.isSelected); len(omitted) > 0 {
+		return refuse(omitted, "These paths have half of a move, without %s.", "Submit both halves")
 	}
-	omitted := slices.DeleteFunc(sliceutil.MapSlice(changes, guard.GetChangedPath), func(path string) bool {
-		return !isSelectedDirectory[path] || isSelected(path)
-	})
-	if len(omitted) == 0 {
-		return nil
+	if omitted := submitplan.ListReplacedFiles(changedPaths, plan.isSelected); len(omitted) > 0 {
+		return refuse(omitted, "These paths need the delete of %s, which a directory has replaced.", "Submit that with the whole directory")
 	}
-	options.Paths = slices.Concat(options.Paths, sliceutil.MapSlice(omitted, repo.GetRelativePath))
-	return advice.Refuse(refusal.CodeLocalEdits,
-		"These paths need the delete of "+refusal.DescribePaths(omitted)+", which a directory has replaced. Nothing was committed.",
-		advice.NewRemedy("Submit that with the whole directory", options.BuildCommitCommand()))
+	return nil
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.

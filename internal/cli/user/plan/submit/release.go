@@ -1,4 +1,4 @@
-// Package submit decides which locks a submit releases. Its functions have no side effects.
+// Package submit decides what a submit commits, whether it pushes, and which locks it releases. Its functions have no side effects.
 //
 // Invariants:
 //  1. A lock is released only if the submit publishes a change of its file, and no other edit of it remains in the clone.
