@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/peer/wan"
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/webhook"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -97,6 +98,7 @@ func (m *metrics) registerReplica(r *replica, handler *httpapi.Handler) {
 		_ = r.store.Read(func(view *state.View) error {
 			samples.writeGauge("causal_locks", "Live locks in all repositories.", float64(view.CountLocks()))
 			samples.writeCounter("causal_commands_total", "Commands that the cluster has accepted.", view.GetSequence())
+			samples.writeWebhooks(webhook.ComputeStatistics(view))
 			if usages := handler.ListQuotaUsages(view); len(usages) > 0 {
 				samples.writeGauge("causal_highest_quota_ratio", "Highest share of a quota that any user takes.", usages[0].GetHighestShare())
 			}

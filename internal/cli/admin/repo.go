@@ -44,7 +44,7 @@ func newRepoCommand() *cobra.Command {
 		remote.newCommand("list", "List the repositories that you can read", listRepositories),
 		remote.newCommand("grant REPO USER_OR_GROUP ROLE", "Set a role: none, read, write or admin", grantRole),
 		remote.newCommand("roles REPO", "List the users and groups that have access", listRoles),
-		newRuleCommand(&remote), newStatusCommand(&remote), newPushLogCommand(&remote),
+		newRuleCommand(&remote), newStatusCommand(&remote), newPushLogCommand(&remote), newWebhookCommand(&remote),
 	)
 	remote.addFlags(command)
 	return command

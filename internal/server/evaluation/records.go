@@ -17,6 +17,7 @@ import (
 func (s *Session) EndLock(id state.FileID, held state.File) {
 	id.Record().Put(s.Txn, held.BuildReleaseMarker())
 	id.LastRelease(held.Lock.Holder).Put(s.Txn, s.NewLastRelease())
+	s.Txn.LogLockChange(id, &held, api.LockActionRelease, s.Request.Caller.Name)
 }
 
 // NewLastRelease describes a release that this request makes now.

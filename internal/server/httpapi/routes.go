@@ -33,7 +33,7 @@ type route struct {
 
 // listAPIRoutes returns the routing table, except for the web pages.
 func (h *Handler) listAPIRoutes() []route {
-	return slices.Concat(h.listRepositoryRoutes(), h.listAdminRoutes(), h.listSignInRoutes(), h.listRuleRoutes(), h.listMaintenanceRoutes())
+	return slices.Concat(h.listRepositoryRoutes(), h.listAdminRoutes(), h.listSignInRoutes(), h.listRuleRoutes(), h.listWebhookRoutes(), h.listMaintenanceRoutes())
 }
 
 // listRepositoryRoutes returns the routes that clones use.

@@ -333,6 +333,7 @@ func (w *WorkingCopy) grantLock(check chain.LockCheck, now time.Time, grant *wit
 			Time: now.Truncate(time.Second), WorkingCopy: w.Request.Sender.WorkingCopy,
 		}
 		w.WriteRecord(id, file)
+		w.Txn.LogLockChange(id, &file, api.LockActionGrant, w.Request.Caller.Name)
 	}
 	leaveQueue(w.Session, id, now)
 	lock := *file.RenderLock(w.Scope)

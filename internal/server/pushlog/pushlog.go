@@ -33,7 +33,7 @@ func Append(current *evaluation.Session, kind api.PushKind, commands ...gitproto
 	now := time.Now()
 	for _, command := range commands {
 		if !refname.IsPrivate(command.Ref) {
-			current.Txn.AppendPush(current.Keys, state.PushRecord{
+			current.Keys.PushLog().Append(current.Txn, state.PushRecord{
 				Time: now, User: current.Request.Caller.Name, Kind: kind, Ref: command.Ref, Before: command.Old, After: command.New,
 			})
 		}
@@ -60,12 +60,12 @@ func List(ctx context.Context, evaluator *evaluation.Evaluator, request evaluati
 // ReadPage returns the entries of view that query selects.
 func ReadPage(view *state.View, keys state.RepositoryKeys, query Query) (page api.PushLog, err error) {
 	var position state.LogPosition
-	expired, _ := keys.LastExpiredPush().Get(view)
+	expired, _ := keys.PushLog().LastExpired().Get(view)
 	switch {
 	case query.IsNewest && query.Cursor != "":
 		return page, api.Refusef(api.CodeInvalid, "A request for the newest entries takes no cursor.")
 	case query.IsNewest:
-		position = view.FindPushBeforeNewest(keys, query.Limit)
+		position = keys.PushLog().FindBeforeNewest(view, query.Limit)
 	case query.Cursor != "":
 		if position, page.IsRewound, err = resolveCursor(view, query.Cursor); err != nil {
 			return page, err
@@ -76,7 +76,7 @@ func ReadPage(view *state.View, keys state.RepositoryKeys, query Query) (page ap
 		position = expired
 	}
 	page.Entries, page.NextCursor = []api.PushLogEntry{}, formatCursor(view.GetEpoch(), position)
-	for position, record := range view.ScanPushes(keys, position) {
+	for position, record := range keys.PushLog().Scan(view, position) {
 		if page.HasMore = len(page.Entries) == query.Limit; page.HasMore {
 			break
 		}

@@ -135,7 +135,7 @@ func TestExpiryDeletesAPrefixAndReportsTheGap(t *testing.T) {
 	replica, startTime := repotest.StartReplica(t), time.Unix(1e9, 0)
 	_, err := replica.Database.Update(t.Context(), func(txn *state.Txn) error {
 		for index := range entryCount {
-			txn.AppendPush(keys, state.PushRecord{Time: startTime.Add(time.Duration(index) * time.Second), Ref: fmt.Sprint(index)})
+			keys.PushLog().Append(txn, state.PushRecord{Time: startTime.Add(time.Duration(index) * time.Second), Ref: fmt.Sprint(index)})
 		}
 		return nil
 	})

@@ -26,6 +26,7 @@ import (
 	"causal.example/causal/internal/server/retract"
 	"causal.example/causal/internal/server/scopes"
 	"causal.example/causal/internal/server/submit"
+	"causal.example/causal/internal/server/webhook"
 	"causal.example/causal/internal/server/withdrawal"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -62,6 +63,7 @@ type Services struct {
 	Queries     *query.Service
 	Purges      *purge.Service
 	Access      *access.Service
+	Webhooks    *webhook.Service
 
 	background *background.Runner
 }
@@ -78,6 +80,7 @@ func New(config Config) (*Services, error) {
 	s.Pauses.Start()
 	s.Provisional.Start()
 	s.Submits.Start()
+	s.Webhooks.Start()
 	s.Purges.Eraser.Start(s.background)
 	(&expiry.Service{Database: config.Database, Background: s.background, GetStatus: config.GetStatus}).Start()
 	(&migration.Service{
@@ -98,6 +101,7 @@ func connectServices(config Config, journal *pushjournal.Journal) *Services {
 		GetStatus: getStatus, Logger: logger, Timeout: locks.DefaultTimeout,
 	}
 	s.Access = &access.Service{Evaluator: evaluator}
+	s.Webhooks = &webhook.Service{Evaluator: evaluator, Background: runner, Logger: logger}
 	s.Scopes = &scopes.Service{Evaluator: evaluator}
 	s.Queries = &query.Service{Evaluator: evaluator, Withdrawals: s.Withdrawals}
 	s.Retracts = &retract.Service{Evaluator: evaluator, Queries: s.Queries, Withdrawals: s.Withdrawals, Pauses: s.Pauses}

@@ -270,6 +270,7 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 	}
 	for _, edits := range voided {
 		r.auditEdits(edits)
+		r.logEdits(edits)
 	}
 	return voided, nil
 }

@@ -104,6 +104,7 @@ func (s *site) listRoutes() map[string]func(*visit) error {
 		"GET " + repositoryRoot + "diverged":  s.showDivergedRefs,
 		"GET " + repositoryRoot + "audit":     s.showAuditLog,
 		"GET " + repositoryRoot + "replicas":  s.showReplicas,
+		"GET " + repositoryRoot + "webhooks":  s.showWebhooks,
 		"GET " + repositoryRoot + "release":   s.confirmRelease,
 		"POST " + repositoryRoot + "release":  confirmAgainOnRefusal(s.releaseLocks, s.confirmRelease),
 		"GET " + repositoryRoot + "retract":   s.confirmRetract,

@@ -130,6 +130,7 @@ func (g *Grant) WithdrawLocks(txn *state.Txn) error {
 			return state.ErrAbandoned
 		}
 		held.Record().Put(txn, held.BuildReleaseMarker())
+		txn.LogLockChange(held.FileID, &held.File, api.LockActionRelease, "")
 	}
 	if !txn.HasWrites() {
 		return state.ErrAbandoned

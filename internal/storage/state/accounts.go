@@ -97,4 +97,8 @@ type Repository struct {
 	// RuleCount is the number of RepositoryKeys.Rules, and LastRuleID the highest id that one has ever had.
 	RuleCount  int    `cbor:"10,keyasint,omitempty"`
 	LastRuleID uint64 `cbor:"11,keyasint,omitempty"`
+	// LastWebhookID is the highest id that a webhook has ever had. LogsLocks and LogsRetracts report that one selects those events.
+	LastWebhookID uint64 `cbor:"12,keyasint,omitempty"`
+	LogsLocks     bool   `cbor:"13,keyasint,omitempty"`
+	LogsRetracts  bool   `cbor:"14,keyasint,omitempty"`
 }

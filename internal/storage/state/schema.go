@@ -62,6 +62,9 @@ const (
 	tablePendingRestore byte = 0x58
 	tableTombstone      byte = 0x60
 	tablePurgeIntent    byte = 0x61
+	tableWebhook        byte = 0x62
+	tableLockLog        byte = 0x63
+	tableRetractLog     byte = 0x64
 	tableIdentity       byte = 0x68
 	tableDeviceApproval byte = 0x69
 
