@@ -16,8 +16,9 @@ const (
 	accountRoot = Root + "-/"
 	beginPath   = accountRoot + "sign-in"
 
-	// BeginPattern and CallbackPattern are the anonymous routes that wait for the identity provider.
-	BeginPattern    = "GET " + beginPath
+	// BeginPattern is the anonymous route that redirects to the identity provider.
+	BeginPattern = "GET " + beginPath
+	// CallbackPattern is the anonymous route to which that provider redirects.
 	CallbackPattern = "GET " + signin.CallbackPath
 
 	// providerSessionCookie has "USER:SECRET" of a session in the replicated state. Only the pages accept that secret.

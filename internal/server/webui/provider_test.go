@@ -115,6 +115,14 @@ func (b *browser) signInAtProvider(expectedStatus int, pageURL, subject, userNam
 	b.navigate(expectedStatus, typeInto("claims", string(claims)), click("#provider-submit"))
 }
 
+// confirmPrintedCode types the code that "git causal login" writes to outputPath.
+func (b *browser) confirmPrintedCode(outputPath string) {
+	b.t.Helper()
+	printed := waitForMatch(b.t, outputPath, `Open "(.+)" and confirm the code "(.+)"`)
+	b.navigate(http.StatusOK, chromedp.Navigate(printed[0]))
+	b.navigate(http.StatusOK, typeInto("code", strings.ToLower(printed[1])), click("#confirm"))
+}
+
 func (b *browser) signOut() {
 	b.t.Helper()
 	b.navigate(http.StatusUnauthorized, click("#sign-out"))
@@ -169,19 +177,29 @@ func TestLoginGivesGitATokenThatOutlastsTheProvider(t *testing.T) {
 	dora.RunGit("causal", "setup")
 	dora.RunGit("lfs", "lock", mapPath)
 
+	// A later login in the clone replaces a revoked token, and adds no second helper.
+	account, _, err := s.NewClient("admin", "a").GetUserAccount(t.Context(), "dora")
+	require.NoError(t, err)
+	s.admin.Run("causald", "user", "token", "revoke", "dora", account.Tokens[1].ID)
+	dora.RunExpectingFailure("revoked", "git", "causal", "locks")
+	outputPath, wait = s.startCommand(dora, "git-causal", "login", "--no-browser")
+	b.confirmPrintedCode(outputPath)
+	require.NoError(t, wait(false))
+	dora.RunGit("causal", "locks")
+	require.Equal(t, 1, strings.Count(dora.RunGit("config", "--global", "--list"), ".helper="))
+
 	// A second computer gets a read-only token with a typed code, and has its own helper.
 	reader := newShellWithoutCredentials(t)
 	reader.RunGit("config", "--global", "credential.helper", "store")
 	outputPath, wait = s.startCommand(reader, "git-causal", "login", "--no-browser", "--read-only", s.GetURL("c"))
-	printed := waitForMatch(t, outputPath, `Open "(.+)" and confirm the code "(.+)"`)
-	b.navigate(http.StatusOK, chromedp.Navigate(printed[0]))
-	b.navigate(http.StatusOK, typeInto("code", strings.ToLower(printed[1])), click("#confirm"))
+	b.confirmPrintedCode(outputPath)
 	require.NoError(t, wait(false))
 	require.NoFileExists(t, filepath.Join(reader.Home, "opened"))
 	reader.RunGit("causal", "clone", s.GetURL("c"), "game")
 	reader = reader.ChangeDirectory("game")
 	reader.RunExpectingFailure("read-only", "git", "push", "origin", "HEAD:refs/heads/other")
 	reader.RunExpectingFailure("read-only", "git", "causal", "lock", mapPath)
+	reader.RunGit("causal", "status")
 
 	b.navigate(http.StatusOK, click("#tokens"))
 	b.navigate(http.StatusForbidden, typeInto("label", "long"), typeInto("days", "31"), click("#create"))
@@ -189,18 +207,20 @@ func TestLoginGivesGitATokenThatOutlastsTheProvider(t *testing.T) {
 	b.checkLayout("tokens")
 	b.requireText("tbody tr:first-child bdi, tbody tr:first-child td:nth-child(3)", "<b>farm</b> | read-only")
 	s.cluster.Tokens["dora"] = b.getText("#secret")
-	_, _, err := s.NewClient("dora", "a").ListScopes(t.Context())
+	_, _, err = s.NewClient("dora", "a").ListScopes(t.Context())
 	require.NoError(t, err)
 	b.navigate(http.StatusOK, click("tbody tr:first-child button"))
 	_, _, err = s.NewClient("dora", "a").ListScopes(t.Context())
 	testcluster.RequireCode(t, err, api.CodeUnauthenticated)
-	entries, _, err := s.NewClient("admin", "c").ListAudit(t.Context(), 0, 5)
+	entries, _, err := s.NewClient("admin", "c").ListAudit(t.Context(), 0, 7)
 	require.NoError(t, err)
 	var actions []string
 	for _, entry := range entries {
 		actions = append(actions, entry.Actor+" "+entry.Action)
 	}
-	require.Equal(t, []string{"dora revoke_token", "dora create_token", "dora create_token", "dora create_token", "dora sign_in"}, actions)
+	require.Equal(t, []string{
+		"dora revoke_token", "dora create_token", "dora create_token", "dora create_token", "admin revoke_token", "dora create_token", "dora sign_in",
+	}, actions)
 
 	stopProvider()
 	dora.RunGit("lfs", "unlock", mapPath)
@@ -211,6 +231,30 @@ func TestLoginGivesGitATokenThatOutlastsTheProvider(t *testing.T) {
 	reader.RunGit("ls-remote")
 	b.navigate(http.StatusOK, chromedp.Navigate(s.getPageURL("c", "locks")))
 	b.requireTextContains(".account", "dora")
+}
+
+func TestPagesRefuseEveryActionOfAReadOnlyToken(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	s := newStudio(t, cluster, cluster.NewRepository())
+	form := url.Values{
+		"id": {s.lockPaths("alice", "main", mapPath)[0].ID}, "path": {mapPath}, "reason": {"test"}, "code": {strings.Repeat("A", 16)},
+	}
+	token, err := s.NewClient("admin", "a").CreateToken(t.Context(), "admin", api.CreateTokenRequest{IsReadOnly: true})
+	require.NoError(t, err)
+	for pattern := range new(site).listRoutes() {
+		path, isAction := strings.CutPrefix(strings.Replace(pattern, "{repository}", s.Name, 1), "POST ")
+		if !isAction || path == Root+"sign-out" {
+			continue
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Replicas[0].URL+path+"?"+form.Encode(), nil)
+		require.NoError(t, err)
+		request.SetBasicAuth("admin", token.Secret)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusForbidden, response.StatusCode, path)
+	}
 }
 
 func TestLinksGroupsAndOffboardingDecideWhoSignsInAlsoAfterARestore(t *testing.T) {
