@@ -33,6 +33,7 @@ import (
 	"causal.example/causal/internal/cli/user/command/setup"
 	"causal.example/causal/internal/cli/user/command/status"
 	"causal.example/causal/internal/cli/user/command/submit"
+	"causal.example/causal/internal/cli/user/command/ui"
 	"causal.example/causal/internal/cli/user/command/unlock"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/output"
@@ -88,7 +89,7 @@ func newRootCommand(a *invocation.Invocation) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&a.IsJSON, "json", false, "print the result, notices and errors as JSON")
 	root.AddCommand(
-		login.NewCommand(a), clone.NewCommand(a), setup.NewCommand(a),
+		login.NewCommand(a), clone.NewCommand(a), setup.NewCommand(a), ui.NewCommand(a),
 		lock.NewCommand(a), submit.NewCommand(a), unlock.NewCommand(a), edit.NewCommand(a),
 		status.NewCommand(a), locks.NewCommand(a), log.NewCommand(a),
 		merge.NewCommand(a), abort.NewCommand(a), rescue.NewCommand(a), restore.NewCommand(a), resend.NewCommand(a),

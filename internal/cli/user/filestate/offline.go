@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/localstate"
@@ -82,6 +83,17 @@ func ConvertRecord(record api.Record) api.Lock {
 		ID: record.LockID, Path: record.Path, LockedAt: record.LockedAt,
 		Owner: api.Owner{Name: record.Owner}, Scope: record.Scope, Branch: record.Branch,
 	}
+}
+
+// CheckOffline reports files against view.
+func CheckOffline(
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, view LocalView, files changeset.LocalFiles,
+) ([]FileReport, error) {
+	statuses, err := CheckFilesOffline(ctx, repo, view, files.ListPaths())
+	if err != nil {
+		return nil, err
+	}
+	return CheckWith(ctx, repo, server, files, statuses, func(changed []*CheckedFile) error { return LocateOffline(ctx, repo, changed, files) })
 }
 
 // CheckFilesOffline is the offline form of the server's check. The view knows a file's

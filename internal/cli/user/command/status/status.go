@@ -276,12 +276,7 @@ func (i *inspector) getOfflineStatus(ctx context.Context, files changeset.LocalF
 	if files, err = selectFiles(i.repo, i.server, files, slices.Collect(maps.Values(view.Locks)), view.Scope, arguments); err != nil {
 		return result, err
 	}
-	statuses, err := filestate.CheckFilesOffline(ctx, i.repo, view, files.ListPaths())
-	if err == nil {
-		result.Files, err = filestate.CheckWith(ctx, i.repo, i.server, files, statuses, func(changed []*filestate.CheckedFile) error {
-			return filestate.LocateOffline(ctx, i.repo, changed, files)
-		})
-	}
+	result.Files, err = filestate.CheckOffline(ctx, i.repo, i.server, view, files)
 	return result, err
 }
 

@@ -1,0 +1,207 @@
+package ui
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/output"
+	"causal.example/causal/internal/cli/user/workspace"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/timing"
+)
+
+const (
+	// While a page is open, status also runs at these intervals: with file events, which miss a write through mmap, and without them.
+	rescanInterval, pollInterval = 30 * time.Second, 3 * time.Second
+	feedRestartDelay             = 2 * time.Second
+	// maxSubscribedPaths bounds the paths whose records change the listing's version.
+	maxSubscribedPaths = 20_000
+)
+
+// monitor keeps the page's state current, and runs its jobs.
+type monitor struct {
+	ctx     context.Context
+	root    string
+	workers sync.WaitGroup
+	// clone is only read. It is replaced, and never updated, after HEAD may have moved.
+	clone atomic.Pointer[workspace.Workspace]
+	// commandSlot keeps status from reading a working copy that a job has half updated.
+	commandSlot *semaphore.Weighted
+	pageCount   atomic.Int32
+	// Each of these holds at most one request, so that a burst causes one more run.
+	statusRequests, prefetchRequests, watchRequests chan struct{}
+
+	mutex sync.Mutex
+	state pageState
+	// changed is closed and replaced when state changes.
+	changed      chan struct{}
+	isSubscribed map[filekey.Key]bool
+	// stopFeed ends the current watch of the locks, which followFeed then restarts.
+	stopFeed context.CancelFunc
+}
+
+// startMonitor returns a monitor whose stop interrupts its commands and waits for them.
+func startMonitor(ctx context.Context, clone *workspace.Workspace) (m *monitor, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	m = &monitor{
+		ctx: ctx, root: clone.Repo.Root, commandSlot: semaphore.NewWeighted(1),
+		statusRequests: make(chan struct{}, 1), prefetchRequests: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1),
+		state:   pageState{Root: clone.Repo.Root, User: clone.Server.Credentials.GetAccountName()},
+		changed: make(chan struct{}), isSubscribed: map[filekey.Key]bool{}, stopFeed: func() {},
+	}
+	m.clone.Store(clone)
+	for _, work := range []func(){m.followStatus, m.followFeed, m.followFileEvents, m.prefetchAwaitedFiles} {
+		m.workers.Go(work)
+	}
+	return m, func() {
+		m.updateState(func(*pageState) { cancel() }) // No job starts after this.
+		m.workers.Wait()
+	}
+}
+
+func requestRun(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}
+
+// updateState calls update under the mutex, and then sends the state to each page.
+func (m *monitor) updateState(update func(*pageState)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update(&m.state)
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// reopenClone keeps the old clone if it fails. Status fails for the same reason, and reports it.
+func (m *monitor) reopenClone() {
+	if clone, err := workspace.Open(m.ctx, m.root, output.NewPrinter(io.Discard, io.Discard)); err == nil {
+		clone.Repo.Index = m.clone.Load().Repo.Index // It has decoded the index, and notices a new one.
+		m.clone.Store(clone)
+	}
+}
+
+// getClone notices a checkout in a terminal, after which an old clone would report an updated file as behind.
+func (m *monitor) getClone() *workspace.Workspace {
+	repo := m.clone.Load().Repo
+	if head, err := repo.Refs.ReadHead(m.ctx); err != nil || head.Commit != repo.Head || head.Branch != repo.Branch {
+		m.reopenClone()
+	}
+	return m.clone.Load()
+}
+
+// followStatus runs status on request, and periodically while a page is open.
+func (m *monitor) followStatus() {
+	for m.commandSlot.Acquire(m.ctx, 1) == nil {
+		m.mutex.Lock()
+		coveredSaveCount := len(m.state.Saves)
+		m.mutex.Unlock()
+		var result statusResult
+		runProcess(m.ctx, m.root, []string{"git", "causal", "status"}, &result, &result.messages)
+		m.reopenClone()
+		m.commandSlot.Release(1)
+		result.limitFiles()
+		interval := rescanInterval
+		m.updateState(func(state *pageState) {
+			if state.Status != nil && state.Status.Scope != result.Scope {
+				m.stopFeed()
+			}
+			// Status repeats the other kinds for as long as they hold.
+			isEvent := func(n notice.Notice) bool { return n.Kind != notice.KindInfo && n.Kind != notice.KindMissing }
+			state.keepNotices(slices.DeleteFunc(slices.Clone(result.Notices), func(n notice.Notice) bool { return !isEvent(n) }))
+			result.Notices = slices.DeleteFunc(result.Notices, isEvent)
+			state.Status, state.Saves = &result, state.Saves[coveredSaveCount:]
+			if state.ListingVersion++; state.IsPolling || result.Code != "" || result.IsOffline {
+				interval = pollInterval
+			}
+		})
+		requestRun(m.watchRequests)
+		for isDue := false; !isDue; {
+			select {
+			case <-m.ctx.Done():
+				return
+			case <-m.statusRequests:
+				isDue = true
+			case <-time.After(interval):
+				isDue = m.pageCount.Load() > 0
+			}
+		}
+	}
+}
+
+// followFeed runs "git causal locks --watch", which also keeps the clone's view current for offline work.
+func (m *monitor) followFeed() {
+	for isRunning := true; isRunning; isRunning = timing.Sleep(m.ctx, feedRestartDelay) {
+		ctx, cancel := context.WithCancel(m.ctx)
+		m.updateState(func(*pageState) { m.stopFeed = cancel })
+		command := newProcess(ctx, m.root, []string{"git", "causal", "locks", "--watch"})
+		// Status reports whatever makes this command fail.
+		if stdout, err := command.StdoutPipe(); err == nil && command.Start() == nil {
+			for decoder := json.NewDecoder(stdout); ; {
+				var event feedEvent
+				if decoder.Decode(&event) != nil {
+					break
+				}
+				m.applyFeedEvent(event)
+			}
+			cancel()
+			_ = command.Wait()
+		}
+		cancel()
+	}
+}
+
+type feedEvent struct {
+	lockledger.WatchEvent
+	Notices []notice.Notice `json:"notices"`
+}
+
+// applyFeedEvent ignores the records of files that no page shows, which in a large studio are nearly all.
+func (m *monitor) applyFeedEvent(event feedEvent) {
+	m.mutex.Lock()
+	isOwn := map[filekey.Key]bool{}
+	for _, file := range m.state.listFiles() {
+		isOwn[filekey.FromPath(file.Path)] = true
+	}
+	affectsStatus := event.View != nil || event.Waiters != nil || slices.ContainsFunc(event.Records, func(record api.Record) bool {
+		return record.Owner == m.state.User || isOwn[filekey.FromPath(record.Path)]
+	})
+	affectsListing := slices.ContainsFunc(event.Records, func(record api.Record) bool {
+		return m.isSubscribed[filekey.FromPath(api.DecodePath(record.Path))] || m.isSubscribed[everyPath]
+	})
+	m.mutex.Unlock()
+	if affectsListing || len(event.Notices) > 0 {
+		m.updateState(func(state *pageState) { state.keepNotices(event.Notices); state.ListingVersion++ })
+		requestRun(m.prefetchRequests)
+	}
+	if affectsStatus {
+		requestRun(m.statusRequests)
+	}
+}
+
+// everyPath stands for all paths in subscribeToPaths.
+const everyPath = ""
+
+// subscribeToPaths makes later records of paths change the listing's version.
+func (m *monitor) subscribeToPaths(paths []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.isSubscribed) > maxSubscribedPaths {
+		clear(m.isSubscribed) // Another page subscribes again after the next status.
+	}
+	for _, path := range paths {
+		m.isSubscribed[filekey.FromPath(path)] = true
+	}
+}

@@ -1,0 +1,211 @@
+package ui
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fsnotify/fsnotify"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/worktree"
+)
+
+const (
+	// eventDelay collects the events of one save. A longer save is examined once per maxEventDelay.
+	eventDelay, maxEventDelay = 10 * time.Millisecond, time.Second
+	// gitIdleDelay keeps status, which can take index.lock, from starting between two steps of the user's Git command.
+	gitIdleDelay = time.Second
+	// maxExaminedPaths is the number of paths with events above which only status examines them.
+	maxExaminedPaths = 100
+	// maxKqueueFiles bounds a working copy that is watched on macOS, where each file takes a descriptor.
+	maxKqueueFiles = 5000
+)
+
+// followFileEvents reports saves, until the system refuses a watch. It then returns all its watches, which the user's
+// editors need too, and status polls instead.
+func (m *monitor) followFileEvents() {
+	watcher, err := fsnotify.NewWatcher()
+	if err == nil {
+		err = errors.Join(m.readFileEvents(&treeWatcher{Watcher: watcher}), watcher.Close())
+	}
+	if err != nil {
+		m.updateState(func(state *pageState) { state.IsPolling = true })
+		requestRun(m.statusRequests)
+	}
+}
+
+func (m *monitor) readFileEvents(watcher *treeWatcher) error {
+	gitDirectory := filepath.Clean(m.clone.Load().Repo.GitDirectory)
+	err := watcher.Add(gitDirectory)
+	isPending, timer := map[string]bool{}, time.NewTimer(maxEventDelay)
+	var firstEventTime time.Time
+	gitTimer := time.NewTimer(gitIdleDelay)
+	gitTimer.Stop()
+	for err == nil {
+		select {
+		case <-m.ctx.Done():
+			return nil
+		case <-watcher.Errors: // Events were lost.
+			requestRun(m.statusRequests)
+		case <-gitTimer.C:
+			requestRun(m.statusRequests)
+		case <-m.watchRequests:
+			m.mutex.Lock()
+			files := m.state.listFiles()
+			m.mutex.Unlock()
+			var hasAdded bool
+			// A save between the status and the watch has caused no event.
+			if hasAdded, err = watcher.addDirectories(m.clone.Load().Repo, files); hasAdded {
+				requestRun(m.statusRequests)
+			}
+		case event := <-watcher.Events:
+			if directory, name := filepath.Split(event.Name); filepath.Clean(directory) == gitDirectory {
+				if name == "index" || name == "HEAD" {
+					gitTimer.Reset(gitIdleDelay)
+				}
+			} else if path, err := filepath.Rel(m.root, event.Name); err == nil && path != ".git" && event.Op != fsnotify.Chmod {
+				if len(isPending) == 0 {
+					firstEventTime = time.Now()
+				}
+				if len(isPending) <= maxExaminedPaths {
+					isPending[filepath.ToSlash(path)] = true
+				}
+				timer.Reset(min(eventDelay, maxEventDelay-time.Since(firstEventTime)))
+			}
+		case <-timer.C:
+			// A checkout causes the same events as a save. It holds index.lock until the index has its files.
+			if _, lockError := os.Lstat(filepath.Join(gitDirectory, "index.lock")); lockError == nil && len(isPending) > 0 {
+				timer.Reset(maxEventDelay / 10)
+				continue
+			}
+			paths := slices.Sorted(maps.Keys(isPending))
+			clear(isPending)
+			watcher.removeMovedDirectories(m.clone.Load().Repo, paths)
+			err = watcher.addNewDirectories(m.ctx, m.clone.Load().Repo, paths)
+			if len(paths) > maxExaminedPaths {
+				gitTimer.Reset(gitIdleDelay)
+			} else if len(paths) > 0 && m.examineSaves(paths) {
+				requestRun(m.statusRequests)
+			}
+		}
+	}
+	return err
+}
+
+// examineSaves reports the changed files among paths, from the clone's view. Its cost does not depend on the other files.
+func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
+	clone := m.getClone()
+	changes, err := snapshot.ListChangesAt(m.ctx, clone.Repo, paths)
+	if err != nil || len(changes) > maxExaminedPaths {
+		return true
+	}
+	// A checkout moves HEAD after the index, and in between its files look staged.
+	saved := changeset.LocalFiles{}
+	saved.AddChanges(slices.DeleteFunc(changes, func(change snapshot.Change) bool { return !change.IsUnstaged }))
+	if len(saved) == 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return slices.ContainsFunc(m.state.listFiles(), func(file fileReport) bool {
+			return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(api.DecodePath(file.Path)+"/", path+"/") })
+		})
+	}
+	reports, _ := checkLocally(m.ctx, clone, saved) // Status reports a failure.
+	m.updateState(func(state *pageState) {
+		state.LastSaved, state.SaveCount = saved.ListPaths(), state.SaveCount+1
+		for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
+			state.Saves = append(state.Saves, fileReport{FileReport: report, Remedy: advice.NewRemedy("", report.NextCommand)})
+		}
+	})
+	return true
+}
+
+// treeWatcher watches the directories that Git does not ignore. An editor's ignored caches can have more than the project.
+type treeWatcher struct{ *fsnotify.Watcher }
+
+// addDirectories watches the directories of the checked-out files, and of untracked.
+func (w *treeWatcher) addDirectories(repo *gitrepo.Repository, untracked []fileReport) (hasAdded bool, _ error) {
+	index, err := repo.Index.Read()
+	if err != nil {
+		return false, nil // Status reports it, and then this is repeated.
+	}
+	if runtime.GOOS == "darwin" && len(index.Entries) > maxKqueueFiles {
+		return false, errors.ErrUnsupported
+	}
+	isNeeded := map[string]bool{"": true}
+	addParents := func(path string) {
+		for path = gitrepo.GetParent(path); !isNeeded[path]; path = gitrepo.GetParent(path) {
+			isNeeded[path] = true
+		}
+	}
+	for position := range index.Entries {
+		if entry := &index.Entries[position]; !entry.SkipWorktree {
+			addParents(entry.Path)
+		}
+	}
+	for _, file := range untracked {
+		addParents(api.DecodePath(file.Path))
+	}
+	isWatched := map[string]bool{}
+	for _, directory := range w.WatchList() {
+		isWatched[directory] = true
+	}
+	for path := range isNeeded {
+		if directory := repo.GetAbsolutePath(path); !isWatched[directory] {
+			if err := w.addDirectory(directory); err != nil {
+				return false, err
+			}
+		}
+	}
+	return len(w.WatchList()) > len(isWatched), nil
+}
+
+// addNewDirectories watches the directories at and below paths, which have no file yet that status would name.
+func (w *treeWatcher) addNewDirectories(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
+	for _, path := range paths {
+		if info, err := os.Lstat(repo.GetAbsolutePath(path)); err != nil || !info.IsDir() || repo.Git.Run(ctx, "check-ignore", "--quiet", "./"+path) == nil {
+			continue
+		}
+		err := filepath.WalkDir(repo.GetAbsolutePath(path), func(directory string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() {
+				return nil
+			}
+			return w.addDirectory(directory)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeMovedDirectories ends the watches below each of paths that is gone. They would report events under the old path.
+func (w *treeWatcher) removeMovedDirectories(repo *gitrepo.Repository, paths []string) {
+	for _, path := range slices.DeleteFunc(slices.Clone(paths), repo.IsOnDisk) {
+		prefix := repo.GetAbsolutePath(path) + string(filepath.Separator)
+		for _, directory := range w.WatchList() {
+			if strings.HasPrefix(directory, prefix) {
+				_ = w.Remove(directory) // The system may have removed it.
+			}
+		}
+	}
+}
+
+// addDirectory fails only at a limit of the system.
+func (w *treeWatcher) addDirectory(directory string) error {
+	if err := w.Add(directory); worktree.MayExist(err) && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
