@@ -19,4 +19,6 @@ hook stays, because it detects a save over a placeholder.
 **Cost.** As in the releases, no file mode warns of an unlocked edit. `git causal` links new files into the working tree, which changes their
 ctime, so each write ends with a refresh of the index that can read those files once.
 
+Read-only files have since [returned without that setting](read-only-until-locked.md).
+
 **Tests.** `TestSyncAndStockCommandsKeepHiddenEdits`, `TestEditCountsOnlyTheUsersOwnLocksInTheCacheOfGitLFS`.

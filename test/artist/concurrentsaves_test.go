@@ -14,9 +14,13 @@ import (
 )
 
 // saveFile writes content as an editor does: in place, or by a rename from temporaryPath if that is set.
+// It replaces a read-only file by a rename, since only root can write it in place.
 func saveFile(path, temporaryPath, content string) error {
 	if temporaryPath == "" {
-		return os.WriteFile(path, []byte(content), 0o666)
+		if err := os.WriteFile(path, []byte(content), 0o666); !errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		temporaryPath = path + ".save"
 	}
 	return errors.Join(os.WriteFile(temporaryPath, []byte(content), 0o666), os.Rename(temporaryPath, path))
 }

@@ -51,3 +51,51 @@ func TestSetupKeepsTheUsersHook(t *testing.T) {
 	require.Contains(t, alice.runCausal("setup"), "its own Git hooks")
 	alice.expectFile(".git/hooks/post-index-change", hook)
 }
+
+func TestAssetsOfANewCloneAreWritableOnlyWhileTheyAreLockedOrEdited(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
+	alice.expectWritable()
+	alice.runCausal("lock", harbor, docks, crate)
+	alice.expectWritable(harbor, docks, crate)
+	alice.runCausal("unlock", crate)
+	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile(newAsset, "barrel v0")
+	alice.runCausal("submit", "-m", "Edit", harbor, newAsset)
+	alice.expectWritable(docks)
+
+	alice.WriteFile(docks, "docks v1")
+	studio.join("admin", "a").RunGit("lfs", "unlock", "--force", docks)
+	require.Contains(t, alice.runCausal("status"), "was forced")
+	alice.expectWritable(docks)
+	alice.expectChanges("M " + docks)
+
+	bob.runCausal("lock", "--sync", harbor)
+	bob.expectWritable(harbor)
+	bob.RunGit("diff-files", "--quiet")
+	bob.runCausal("unlock", harbor)
+	require.NoError(t, os.Remove(bob.GetPath(crate)))
+	bob.RunGit("restore", crate)
+	bob.expectWritable(crate) // No hook changes a mode.
+	bob.runCausal("status")
+	bob.expectWritable()
+
+	bob.RunGit("lfs", "lock", crate)
+	bob.expectWritable(crate)
+	bob.runCausal("status")
+	bob.expectWritable(crate)
+	bob.RunGit("lfs", "unlock", crate)
+	bob.runCausal("status")
+	bob.expectWritable()
+}
+
+func TestUsersSettingTurnsReadOnlyFilesOffInANewClone(t *testing.T) {
+	studio := newStudio(t)
+	shell := artist{studio.cluster.NewUserShell("alice"), t}
+	shell.RunGit("-c", "causal.readOnly=false", "causal", "clone", studio.GetURL("a"), "game")
+	shell.enter("game").expectWritable(harbor, docks, crate)
+
+	bob := studio.join("bob", "a")
+	bob.runCausal("setup")
+	bob.expectWritable(harbor, docks, crate)
+}

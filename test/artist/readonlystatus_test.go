@@ -13,6 +13,6 @@ func TestStatusAdvisesEditForAReadOnlyCopy(t *testing.T) {
 	output := alice.runCausal("status")
 	require.Contains(t, output, "safe to push, NOT safe to edit\n  The file is read-only.")
 	alice.runCure(output)
-	alice.expectWritable(harbor, docks, crate, newAsset)
+	alice.expectWritable(newAsset)
 	require.Contains(t, alice.runCausal("status"), "safe to edit and to push")
 }

@@ -440,7 +440,7 @@ func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, s
 	if err := applyWrite(ctx, repo, write); err != nil {
 		return err
 	}
-	return MakeWritable(repo, snapshot.ListFilePaths(working))
+	return MakeWritable(ctx, repo, snapshot.ListFilePaths(working))
 }
 
 func listEditPaths(edits []uncommittedEdit) []string {

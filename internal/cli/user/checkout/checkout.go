@@ -37,6 +37,8 @@ type treeWrite struct {
 
 	// sourcePaths has, for some of files, an existing file to copy in place of a checkout.
 	sourcePaths map[string]string
+	// inheritsMode gives those copies the mode of a new file, in place of that of their source.
+	inheritsMode bool
 	// needsContent makes the write fail where the user's settings would write a placeholder.
 	needsContent bool
 	// isWhole marks the update of the whole tree, which ends the records of earlier conflicts.

@@ -120,6 +120,10 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 		return err
 	}
 	i.installed[file.Path] = written
+	// This follows the move, because Windows clears the read-only attribute of all links when it removes one.
+	if file.isReadOnly {
+		_ = tree.MakeReadOnly(file.Path) // Some file systems, such as exFAT, have no modes.
+	}
 	// The move has changed the ctime. The file may already have been saved.
 	if info, err := os.Lstat(destination); err == nil && isSameVersion(written, info) {
 		observation := worktree.Observation{ID: file.ID}

@@ -36,8 +36,9 @@ type preparedFile struct {
 	// isLFS reports that the standard filter of Git LFS would write the file's content.
 	isLFS     bool
 	isWritten bool
-	// isCopy reports a file of treeWrite.sourcePaths.
-	isCopy bool
+	// isCopy reports a file of treeWrite.sourcePaths that keeps its mode.
+	isCopy     bool
+	isReadOnly bool
 }
 
 // getCreationMode returns the mode that Git passes to open(2) for the file, or zero if it is a copy or no regular file.
@@ -120,8 +121,8 @@ func describeFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrit
 	}
 	writesContent := write.needsContent || !snapshot.IsSmudgeLimited(repo)
 	for _, file := range write.files {
-		prepared := preparedFile{File: file, isCopy: write.sourcePaths[file.Path] != ""}
-		if content := snapshot.ReadLocalPointer(repo, file.ID); file.Mode.IsRegular() && content != nil && !prepared.isCopy {
+		prepared := preparedFile{File: file, isCopy: write.sourcePaths[file.Path] != "" && !write.inheritsMode}
+		if content := snapshot.ReadLocalPointer(repo, file.ID); file.Mode.IsRegular() && content != nil && write.sourcePaths[file.Path] == "" {
 			conversion, err := findConversion(file.Path)
 			if err != nil {
 				return nil, nil, err
@@ -132,7 +133,7 @@ func describeFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrit
 		}
 		files = append(files, prepared)
 	}
-	return files, settingsIndex, nil
+	return files, settingsIndex, markReadOnlyFiles(repo, write, settingsIndex, files)
 }
 
 // readUntrackedAttributes stores the attributes files above the files of write that are only on disk. Git applies them to a checkout too.
@@ -162,7 +163,7 @@ func writeWithoutGit(
 		return err
 	}
 	if source != "" {
-		return copyFile(source, absolutePath, 0)
+		return copyFile(source, absolutePath, file.getCreationMode())
 	}
 	output, err := os.OpenFile(absolutePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, file.getCreationMode())
 	if err != nil {

@@ -57,20 +57,12 @@ func RestoreConflicts(ctx context.Context, repo *gitrepo.Repository, replaced sn
 	return applyWrite(ctx, repo, write)
 }
 
-// MakeWritable undoes the read-only mode of those of paths that are on disk.
-func MakeWritable(repo *gitrepo.Repository, paths []string) error {
-	return repo.GetWorktree().MakeWritable(paths)
-}
-
-// WriteFiles gives the index and the working tree the entries of files in place of replaced, and makes them writable.
+// WriteFiles gives the index and the working tree the entries of files in place of replaced. They are writable.
 // It fails instead of writing a placeholder.
 func WriteFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File, replaced snapshot.Inventory) error {
 	tree, err := repo.Trees.ReplaceInCommit(repo.Head, files)
 	if err != nil {
 		return err
 	}
-	if err := restoreFiles(ctx, repo, tree, replaced, true); err != nil {
-		return err
-	}
-	return MakeWritable(repo, snapshot.ListFilePaths(files))
+	return restoreFiles(ctx, repo, tree, replaced, true)
 }

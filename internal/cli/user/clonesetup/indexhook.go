@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"causal.example/causal/internal/cli/user/filemode"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -40,8 +41,10 @@ func RunIndexHook(ctx context.Context, reporter notice.Reporter) error {
 	return errors.Join(snapshot.RecordIndex(ctx, repo), overrideLaterLFSURLs(ctx, repo, reporter))
 }
 
-// RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
+// RecordIndex ends a command, during which the hook is off. It also corrects the modes of files.
+// A failure does not change its result, and the next command repeats the work.
 func RecordIndex(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter) {
+	_ = filemode.Correct(ctx, repo)
 	// Without a write of the index, Git would not have run the hook either. Reading a large index costs more than the rest of a lock.
 	if !repo.GetWorktree().IsSnapshotCurrent() || snapshot.HasUnmaterializedVersions(repo.CommonDirectory) {
 		_ = snapshot.RecordIndex(ctx, repo)

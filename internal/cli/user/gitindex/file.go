@@ -24,8 +24,8 @@ type File struct {
 	path string
 
 	mutex sync.Mutex
-	// cached has the last two versions that were read or written, the newer one first.
-	cached [2]cachedIndex
+	// cached has the last versions that were read or written, the newest first. A command can read one, stage files, and change their modes.
+	cached [3]cachedIndex
 }
 
 type cachedIndex struct {
@@ -53,6 +53,13 @@ func NewFile(path string) *File { return &File{path: path} }
 
 // Read returns the current index, which is empty if the file is absent. It returns the same pointer while the file is unchanged.
 func (f *File) Read() (*Index, error) { return f.ReadVersion(f.path) }
+
+// IsDecoded reports whether this process has read a version of the index.
+func (f *File) IsDecoded() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.cached[0].index != nil
+}
 
 // Preload reads the index in the background, for a command that will edit it after a request. It also takes the page faults
 // of the edited copy, which for 200,000 entries cost more than the rest of the edit. The next Read reports a failure.
@@ -113,7 +120,7 @@ func (f *File) readUnlessCached(path string) (*Index, error) {
 		return nil, err
 	}
 	index.modifiedAt, index.spareEntries = identity.stat.Modified, make(chan []Entry, 1)
-	f.cached = [2]cachedIndex{{index, identity}, f.cached[0]}
+	f.cached = [3]cachedIndex{{index, identity}, f.cached[0], f.cached[1]}
 	return index, nil
 }
 
@@ -220,7 +227,7 @@ func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 	if info, err := os.Stat(l.file.path); err == nil && !checksum.IsZero() && info.ModTime().Equal(l.lockedAt) {
 		l.file.mutex.Lock()
 		defer l.file.mutex.Unlock()
-		l.file.cached = [2]cachedIndex{{&written, newIdentity(info, checksum)}, l.file.cached[0]}
+		l.file.cached = [3]cachedIndex{{&written, newIdentity(info, checksum)}, l.file.cached[0], l.file.cached[1]}
 	}
 	return nil
 }

@@ -79,6 +79,10 @@ type Repository struct {
 	ReportPlaceholder func(path string, cause error)
 	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
 	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
+	// ListHeldPaths, if set, returns the paths of the working copy's locks, as far as the clone knows.
+	ListHeldPaths func() ([]string, error)
+	// RequestedPaths are those of a lock request in progress, which a checkout creates writable.
+	RequestedPaths []string
 	// Drafts caches, by commit, what package snapshot derives from it.
 	Drafts sync.Map
 

@@ -101,7 +101,8 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	if len(options.Paths) > 1 && !options.IsForRestore {
 		request = lockrequest.SkipNewTextFiles(request, func(path string) bool { return l.repo.IsOnDisk(path) && !snapshot.IsBinaryOnDisk(l.repo, path) })
 	}
-	request.Move = options.Move
+	request.Move, l.repo.RequestedPaths = options.Move, request.Paths
+	defer func() { l.repo.RequestedPaths = nil }()
 	ledger, err := l.store.ReadLedger()
 	if err != nil {
 		return result, err
@@ -301,7 +302,7 @@ func (l *Locker) prepareEditing(ctx context.Context, result LockResult) error {
 		return err
 	}
 	paths := sliceutil.MapSlice(result.Locks, lockset.GetLockPath)
-	if err := checkout.MakeWritable(l.repo, sliceutil.MapSlice(lockset.ExpandLocks(result.Locks), lockset.GetLockPath)); err != nil {
+	if err := checkout.MakeWritable(ctx, l.repo, sliceutil.MapSlice(lockset.ExpandLocks(result.Locks), lockset.GetLockPath)); err != nil {
 		return err
 	}
 	absentPaths := slices.DeleteFunc(paths, l.repo.IsOnDisk)

@@ -185,8 +185,7 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 		changes[file.Path] = change
 	}
 	for _, file := range files {
-		if file.err != nil || file.Mode != file.staged.Mode || file.ID.IsZero() || file.staged.IntentToAdd ||
-			file.mayHaveDroppedContent || !file.hasContentOf(repo, file.staged.ID) {
+		if file.isEdited(repo) {
 			addChange(file)
 		} else {
 			unedited = append(unedited, file)
@@ -271,18 +270,7 @@ func refreshIndex(ctx context.Context, repo *gitrepo.Repository, unedited []Work
 	if cost < refreshCost || !gitcli.IsTrue(cmp.Or(os.Getenv("GIT_OPTIONAL_LOCKS"), "true")) {
 		return
 	}
-	update, err := lockIndex(ctx, repo, 0)
-	if err != nil {
-		return
-	}
-	defer update.Release()
-	var edits []gitindex.Entry
-	for _, file := range unedited {
-		if entry := update.Index.Find(file.Path); gitindex.HaveSameVersion(entry, file.staged) {
-			edits = append(edits, entry)
-		}
-	}
-	if update.Commit(edits, oid.Zero) == nil {
-		RunIndexHook(ctx, repo, false)
+	if update, err := lockIndex(ctx, repo, 0); err == nil {
+		_ = recordStatData(ctx, repo, update, unedited) // The next scan reads the files again.
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/attributes"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
 )
@@ -13,7 +15,7 @@ import (
 // IsReadOnly reports whether path is a regular file that its owner may not write.
 func IsReadOnly(repo *gitrepo.Repository, path string) bool {
 	info, err := repo.GetWorktree().Lstat(path)
-	return err == nil && info.Mode().IsRegular() && info.Mode()&0o200 == 0
+	return err == nil && worktree.IsReadOnly(info)
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as
@@ -29,23 +31,39 @@ func FindUnmergeableOnDisk(ctx context.Context, repo *gitrepo.Repository, paths 
 
 func findUnmergeableWith(ctx context.Context, repo *gitrepo.Repository, paths []string, hasBinaryContent func(path string) bool) (map[string]bool, error) {
 	queried := slices.Concat(paths, listOwnerPaths(paths))
-	statesByPath, err := repo.LookUpAttributes(ctx, queried, "lockable", "filter", "merge")
-	attributesByPath, isInLFS := map[string]gitattr.Attributes{}, map[string]bool{}
-	for path, states := range statesByPath {
-		attributesByPath[path], isInLFS[path] = gitattr.Attributes{Lockable: states[0], Merge: states[2]}, states[1] == "=lfs"
-	}
-	isUnmergeable := func(path string, isBinary func(string) bool) bool {
-		attributes := attributesByPath[path]
-		return attributes.IsLockable() || !attributes.IsExempt() && (attributes.IsBinary() || isInLFS[path] || isBinary(path))
+	statesByPath, err := repo.LookUpAttributes(ctx, queried, mergeAttributes...)
+	if err != nil {
+		return nil, err
 	}
 	unmergeable := make(map[string]bool, len(paths))
 	for _, path := range paths {
 		owner := filekey.GetGroupPath(path)
-		unmergeable[path] = isUnmergeable(path, hasBinaryContent) ||
-			owner != path && !attributesByPath[path].IsExempt() && !isDirectoryOnDisk(repo, owner) && isUnmergeable(owner,
-				func(path string) bool { return IsBinaryOnDisk(repo, path) })
+		unmergeable[path] = isUnmergeable(statesByPath[path], func() bool { return hasBinaryContent(path) }) ||
+			owner != path && !getAttributes(statesByPath[path]).IsExempt() && !isDirectoryOnDisk(repo, owner) &&
+				isUnmergeable(statesByPath[owner], func() bool { return IsBinaryOnDisk(repo, owner) })
 	}
-	return unmergeable, err
+	return unmergeable, nil
+}
+
+// NewUnmergeableFinder returns a test for the paths that the attributes files of readFile mark as unmergeable.
+func NewUnmergeableFinder(repo *gitrepo.Repository, readFile attributes.ReadFunc) (func(path string) (bool, error), error) {
+	resolver, err := attributes.NewResolver(repo.Config, repo.Root, repo.CommonDirectory, readFile, mergeAttributes...)
+	return func(path string) (bool, error) {
+		states, err := resolver.Lookup(path)
+		return err == nil && isUnmergeable(states, func() bool { return false }), err
+	}, err
+}
+
+// mergeAttributes name the states that getAttributes and isUnmergeable take.
+var mergeAttributes = []string{"lockable", "filter", "merge"}
+
+func getAttributes(states []gitattr.State) gitattr.Attributes {
+	return gitattr.Attributes{Lockable: states[0], Merge: states[2]}
+}
+
+func isUnmergeable(states []gitattr.State, isBinary func() bool) bool {
+	marks := getAttributes(states)
+	return marks.IsLockable() || !marks.IsExempt() && (marks.IsBinary() || states[1] == "=lfs" || isBinary())
 }
 
 // listOwnerPaths returns the owner of each sidecar among paths.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 
@@ -21,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/lfstransfer"
 	"causal.example/causal/internal/cli/user/localstate"
+	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/remote"
@@ -78,6 +80,10 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	}
 	repo.DownloadLFS = func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error {
 		return lfscache.Cache{WorkingCopy: repo, Server: server.Client}.GetTransfers().DownloadAll(ctx, lfstransfer.ListRequests(bases))
+	}
+	repo.ListHeldPaths = func() ([]string, error) {
+		held, err := lockset.ReadHeldLocks(repo, server, clone.Store)
+		return slices.Collect(maps.Values(held)), err
 	}
 	repo.MayRewind = func(ctx context.Context, branch string) (bool, error) {
 		return mayRewindTrackingRef(ctx, clone.Repo, clone.Server, clone.Store, clone.Reporter, branch)

@@ -15,8 +15,6 @@ import (
 // snapshotName, in the Git directory, is a hard link to an earlier index. Git never modifies an index in place.
 const snapshotName = "causal-snapshot.index"
 
-const ownerWrite fs.FileMode = 0o200
-
 // Version is a file's blob in the index.
 type Version struct {
 	Path string
@@ -29,8 +27,11 @@ type Worktree struct {
 }
 
 // IsSnapshotCurrent reports that the index has not been written since the last SnapshotIndex.
-func (w Worktree) IsSnapshotCurrent() bool {
-	return IsSameFile(w.getStatePath("index"), w.getStatePath(snapshotName))
+func (w Worktree) IsSnapshotCurrent() bool { return w.IsIndexLink(snapshotName) }
+
+// IsIndexLink reports that the index has not been written since the last LinkIndex with name.
+func (w Worktree) IsIndexLink(name string) bool {
+	return IsSameFile(w.getStatePath("index"), w.getStatePath(name))
 }
 
 // ReadIndexSnapshot returns the index of the last SnapshotIndex. current is the worktree's index.
@@ -44,10 +45,16 @@ func (w Worktree) ReadIndexSnapshot(current *gitindex.File) (*gitindex.Index, er
 
 // SnapshotIndex makes the current index the one that ReadIndexSnapshot returns.
 func (w Worktree) SnapshotIndex() error {
-	if w.IsSnapshotCurrent() {
+	return w.LinkIndex(snapshotName, func() error { return nil })
+}
+
+// LinkIndex makes name, in the Git directory, a hard link to the index from before examine, if examine succeeds.
+// It does nothing if name is a link to the current index.
+func (w Worktree) LinkIndex(name string, examine func() error) error {
+	if w.IsIndexLink(name) {
 		return nil
 	}
-	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
+	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(name)
 	fileLock := atomicfile.NewLock(snapshotPath + ".lock")
 	if err := fileLock.Lock(); err != nil {
 		return err
@@ -58,21 +65,10 @@ func (w Worktree) SnapshotIndex() error {
 	if err := linkOrCopyFile(indexPath, temporaryPath); err != nil {
 		return ignoreAbsence(err) // The first checkout is unfinished.
 	}
-	return atomicfile.Rename(temporaryPath, snapshotPath)
-}
-
-// MakeWritable undoes the read-only mode, which git-lfs gives to lockable files, of those of paths that are on disk.
-func (w Worktree) MakeWritable(paths []string) error {
-	for _, filePath := range paths {
-		info, err := w.Lstat(filePath)
-		if err != nil || !info.Mode().IsRegular() || info.Mode()&ownerWrite != 0 {
-			continue
-		}
-		if err := os.Chmod(w.getFilePath(filePath), info.Mode()|ownerWrite); err != nil {
-			return err
-		}
+	if err := examine(); err != nil {
+		return err
 	}
-	return nil
+	return atomicfile.Rename(temporaryPath, snapshotPath)
 }
 
 func (w Worktree) getStatePath(name string) string { return filepath.Join(w.GitDirectory, name) }

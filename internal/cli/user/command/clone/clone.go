@@ -97,6 +97,9 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	if err := markCloneUnfinished(context.WithoutCancel(ctx), destination); err != nil {
 		return clonesetup.SetupResult{}, err
 	}
+	if err := gitrepo.NewRunner(destination).WriteConfig(ctx, checkout.ReadOnlyKey, cmp.Or(config.Get(checkout.ReadOnlyKey), "true")); err != nil {
+		return clonesetup.SetupResult{}, err
+	}
 	options.ReplicaURLs = origin.ReplicaURLs
 	result, err := clonesetup.Setup(ctx, destination, options.SetupOptions, reporter)
 	if err != nil {

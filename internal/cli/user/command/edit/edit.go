@@ -7,8 +7,8 @@ import (
 
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filemode"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/locking"
@@ -25,13 +25,13 @@ type Result struct {
 }
 
 // Edit makes files writable without locking them. It needs no server.
-func Edit(_ context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, arguments []string) (Result, error) {
+func Edit(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, arguments []string) (Result, error) {
 	result := Result{Paths: []string{}}
 	request, err := locking.BuildLockRequest(repo, arguments)
 	if err != nil {
 		return result, err
 	}
-	if err := checkout.MakeWritable(repo, request.Paths); err != nil {
+	if err := filemode.Open(ctx, repo, request.Paths); err != nil {
 		return result, err
 	}
 	for _, path := range request.Paths {
