@@ -28,6 +28,8 @@ for platform in "${platforms[@]}"; do
   [[ $platform == windows/* ]] || programs+=(./cmd/causald ./cmd/causal-bench)
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags='-s -w' -o "$staging_directory/$name/" "${programs[@]}"
   cp -R README.md CHANGELOG.md docs deploy "$staging_directory/man" "$staging_directory/$name/"
+  mkdir -p "$staging_directory/$name/editors/blender/causal"
+  cp editors/blender/causal/*.py "$staging_directory/$name/editors/blender/causal/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
   echo "$output_directory/$name.tar.gz"
