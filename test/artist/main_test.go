@@ -55,13 +55,6 @@ func newStudio(t *testing.T) *studio {
 	return seedStudio(t, testcluster.GetShared(t))
 }
 
-func seedStudio(t *testing.T, cluster *testcluster.Cluster) *studio {
-	testcluster.BuildProgram(t, "git-causal")
-	repository := cluster.NewRepository()
-	repository.Seed(map[string]string{harbor: "harbor v0", docks: "docks v0", crate: "crate v0", notes: seededNotes, "Maps/readme.txt": "maps\n"})
-	return &studio{Repository: repository, t: t, cluster: cluster}
-}
-
 // artist is a user in a working copy.
 type artist struct {
 	*testcluster.Shell

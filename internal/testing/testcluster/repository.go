@@ -3,6 +3,7 @@ package testcluster
 import (
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -95,7 +96,8 @@ func (r *Repository) Clone(user, replicaName string, cloneFlags ...string) *Shel
 	r.cluster.t.Helper()
 	shell := r.cluster.NewUserShell(user)
 	shell.RunGit(append([]string{"clone", "--quiet", r.GetURL(replicaName), "."}, cloneFlags...)...)
-	if len(cloneFlags) == 0 {
+	// The LFS filter has installed the hooks if the checkout had an LFS file.
+	if _, err := os.Stat(shell.GetPath(".git/hooks/pre-push")); err != nil && len(cloneFlags) == 0 {
 		shell.RunGit("lfs", "update")
 	}
 	return shell
