@@ -110,6 +110,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} needs over an hour to copy the LFS objects that it lacks."
+      - alert: CausalWebhookDelayed
+        expr: min by (job) (causal_webhook_delay_seconds) > 900
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A webhook's receiver is over 15 minutes behind. See causald repo webhook list."
+      - alert: CausalWebhookLosingEvents
+        expr: max by (job) (causal_webhooks_losing_events) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events expired before a webhook's receiver got them. See causald repo webhook list."
       - alert: CausalBackupOld
         expr: time() - max by (job) (causal_last_backup_timestamp_seconds) > 2 * 86400
         for: 1h

@@ -171,3 +171,15 @@ tests:
       - expr: count by (job) (ALERTS{alertname="CausalBackupOld",alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{job="failing"}', value: 1}]
+  # A replica that is cut off does not see the deliveries.
+  - interval: 1m
+    input_series:
+      - {series: 'causal_webhook_delay_seconds{job="healthy",instance="a"}', values: '1+0x70'}
+      - {series: 'causal_webhook_delay_seconds{job="healthy",instance="b"}', values: '0+60x70'}
+      - {series: 'causal_webhook_delay_seconds{job="failing",instance="a"}', values: '0+60x70'}
+      - {series: 'causal_webhooks_losing_events{job="healthy",instance="a"}', values: '0+0x70'}
+      - {series: 'causal_webhooks_losing_events{job="failing",instance="a"}', values: '1+0x70'}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname=~"CausalWebhookDelayed|CausalWebhookLosingEvents",alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{job="failing"}', value: 2}]
