@@ -40,6 +40,8 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
+const loginHint = `If your studio has a sign-in provider, "git causal login" gets a token from there.`
+
 // Run executes one command and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &invocation.Invocation{Printer: output.NewPrinter(stdout, stderr), Stdin: stdin, ResultExitCode: invocation.ExitSuccess}
@@ -63,9 +65,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	case !app.HasStarted:
 		result = advice.Refuse(refusal.CodeUsage, err.Error(), advice.NewRemedy("See", advice.Run(command.CommandPath()).With("-h")))
 	case result.Code == api.CodeUnauthenticated && command.Name() == "clone":
-		advice.Append(result, "Run the command again with the user name and token from your admin.")
+		advice.Append(result, "Run the command again with the user name and token from your admin.", loginHint)
 	case result.Code == api.CodeUnauthenticated:
-		advice.Append(result, advice.NewRemedy("Sign in", advice.Run("git causal setup")))
+		advice.Append(result, advice.NewRemedy("Sign in", advice.Run("git causal setup")), loginHint)
 	}
 	app.PrintRefusal(result)
 	return invocation.GetExitCode(result.Code)

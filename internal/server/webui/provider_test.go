@@ -181,7 +181,7 @@ func TestLoginGivesGitATokenThatOutlastsTheProvider(t *testing.T) {
 	account, _, err := s.NewClient("admin", "a").GetUserAccount(t.Context(), "dora")
 	require.NoError(t, err)
 	s.admin.Run("causald", "user", "token", "revoke", "dora", account.Tokens[1].ID)
-	dora.RunExpectingFailure("revoked", "git", "causal", "locks")
+	dora.RunExpectingFailure("git causal login", "git", "causal", "locks")
 	outputPath, wait = s.startCommand(dora, "git-causal", "login", "--no-browser")
 	b.confirmPrintedCode(outputPath)
 	require.NoError(t, wait(false))
