@@ -47,6 +47,7 @@ func TestSyncAndStockCommandsKeepHiddenEdits(t *testing.T) {
 	alice := studio.joinWithClone("alice", "a")
 	studio.join("bob", "a").edit(harbor, "harbor v1")
 	alice.RunGit("fetch")
+	alice.runCausal("edit", harbor)
 	alice.writeHiddenEdits(harbor)
 
 	for _, arguments := range [][]string{

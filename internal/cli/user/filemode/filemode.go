@@ -94,6 +94,10 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 		}
 		heldPaths = slices.Compact(slices.Sorted(slices.Values(heldPaths)))
 		grantedPaths, releasedPaths := subtract(heldPaths, current.Held), subtract(current.Held, heldPaths)
+		if repo.Index.IsDecoded() {
+			// A copy or a restored backup can replace a file that was already held.
+			grantedPaths = append(grantedPaths, selectReadOnly(repo, heldPaths)...)
+		}
 		if err := checkout.MakeWritable(ctx, repo, grantedPaths); err != nil {
 			return err
 		}
@@ -121,6 +125,17 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 // subtract returns the elements of left that right lacks. right is sorted.
 func subtract(left, right []string) []string {
 	return slices.DeleteFunc(slices.Clone(left), func(path string) bool { _, isFound := slices.BinarySearch(right, path); return isFound })
+}
+
+// selectReadOnly returns those of paths that are read-only files.
+func selectReadOnly(repo *gitrepo.Repository, paths []string) []string {
+	selected := make([]string, len(paths))
+	worktree.RunInParallel(len(paths), func(position int) {
+		if snapshot.IsReadOnly(repo, paths[position]) {
+			selected[position] = paths[position]
+		}
+	})
+	return slices.DeleteFunc(selected, func(path string) bool { return path == "" })
 }
 
 // prepareOperation makes the conflicts of a stopped operation writable. It refreshes the entries of changedPaths, whose modes
@@ -305,7 +320,7 @@ func turnOff(ctx context.Context, repo *gitrepo.Repository) error {
 		return err
 	}
 	paths, _ := listChangedEntries(nil, index.Entries)
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !snapshot.IsReadOnly(repo, path) })
+	paths = selectReadOnly(repo, paths)
 	isUnmergeable, err := snapshot.FindUnmergeableOnDisk(ctx, repo, paths)
 	if err == nil {
 		_, err = changeModes(ctx, repo, nil, slices.DeleteFunc(paths, func(path string) bool { return !isUnmergeable[path] }))

@@ -87,6 +87,8 @@ func TestOnlyUneditedUnmergeableFilesWithoutALockAreReadOnly(t *testing.T) {
 
 	c.heldPaths = []string{"a.umap", "b.psd"}
 	c.expectReadOnly("binary")
+	require.NoError(t, os.Chmod(c.GetPath("b.psd"), 0o444))
+	c.expectReadOnly("binary")
 	c.WriteFile("a.umap", "v0001")
 	c.heldPaths = nil // Both locks are lost.
 	c.expectReadOnly("b.psd", "binary")

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -185,7 +186,9 @@ func (i *inspector) correctReports(ctx context.Context, result *Result, changes 
 // markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
 func markReadOnlyFiles(repo *gitrepo.Repository, reports []filestate.FileReport) {
 	for index := range reports {
-		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == nil && snapshot.IsReadOnly(repo, report.Path) {
+		report := &reports[index]
+		isCorrected := report.State == filestate.StateLocked && checkout.UsesReadOnlyFiles(repo) // The command ends by making it writable.
+		if report.IsSafeToEdit && report.NextCommand == nil && !isCorrected && snapshot.IsReadOnly(repo, report.Path) {
 			report.IsSafeToEdit, report.Problem = false, cmp.Or(report.Problem, "The file is read-only.")
 			report.NextCommand = advice.Run("git causal edit", report.Path)
 		}
