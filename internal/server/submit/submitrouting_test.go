@@ -57,7 +57,8 @@ func TestSubmitThatHangsAtTheLeaderRunsAtItsOwnReplicaAndLandsOnce(t *testing.T)
 	const topicRef, submitRef = "refs/heads/topic", api.SubmitRefPrefix + "topic"
 	_, err = leader.PushCommit(t.Context(), "alice", topicRef, base)
 	require.NoError(t, err)
-	follower := newFollower(leader, 2*time.Second)
+	// Within this timeout the leader must reach BeforePropose, also on a busy machine.
+	follower := newFollower(leader, 15*time.Second)
 	tip := follower.BuildCommit(base, map[string]string{"code.txt": "second\n"})
 	hung := make(chan struct{})
 	hang, resume := context.WithCancel(t.Context())

@@ -1,0 +1,32 @@
+# Tests that depended on the machine's speed
+
+**Found by** a CI failure of `TestConnMovesToTCPWhileUDPIsThrottledOrLossy/lossy`: 2.4 MB by TCP, and 8.9 MB by UDP.
+
+## The choice of the carrier was right
+
+On two cores beside four busy loops, the test failed in one of five runs. A trace of `carrierChooser` in a failure showed that it moved to TCP as soon as it saw the losses.
+TCP, through the test's proxy, then carried 0.67 MB/s, which is not clearly more than the 0.52 that UDP had measured. So it returned to UDP, which then carried 1.1 MB/s. The byte ratio was an assertion on CPU time.
+
+- The simulation now has a TCP carrier. With ten seeds it asserts the same ratio for the same 8 MiB, and that the transfer stays on TCP after the comparison.
+- The socket test waits until the path prefers TCP, and requires a transfer without any datagram.
+- A starved sender stayed below the throttle of 300 packets a second for up to 33 s, and rightly saw no loss. The socket test's throttle is now below the sender's lowest rate. Beside eight busy loops it then took at most 7.3 s, in 17 runs.
+
+## Others, found by reading
+
+| Test | Dependence | Change |
+|---|---|---|
+| Four tests of `client`: failover, probes and degraded replicas | A stub had to answer within 1 or 2 s | `synctest`, with replicas on pipes |
+| Two deadline tests of `feed` | A watch had to start within 1 or 2 s | `synctest` |
+| `TestConcurrentSubmitsLandAsMergesInFewCommands` | 32 submits had to arrive within eight commands of 500 ms | The first command waits until all others are queued. The limit falls from 8 commands to 2 |
+| `TestSubmitThatHangsAtTheLeaderRunsAtItsOwnReplicaAndLandsOnce` | The leader had to reach its proposal within the follower's 2 s | 15 s. The dependence remains, because the product's timer is what the test exercises |
+
+The load driver's tests cannot use `synctest`, because it sleeps with a system call. They passed beside busy loops.
+
+## Left open: clusters that never form
+
+Below some share of CPU time, clusters stop making progress instead of slowing down. Seven tests of `internal/consensus` with the race detector, on two cores beside two busy loops at a load average
+of 200, all timed out after two minutes. Four of them without the loops took under 10 s. Replica processes with a tenth of a core each did the same in `internal/server/submit`.
+In a profile, a fifth of the time went to TLS handshakes: a Raft dial ends after 2 s, and is repeated after 50 ms.
+
+Giving TLS the rest of the 5 s of `handshakeTimeout` did not help, in two runs of each version, so that change was dropped. A backoff was not tried: it would delay recovery from a cut link, which the fault tests limit.
+This is why `.ci/run` reserves cores for each job, and must not run beside other heavy work.
