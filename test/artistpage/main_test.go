@@ -68,10 +68,10 @@ func (s studio) expectOnMain(path, expected string) {
 }
 
 // submitEdit does the main job in a terminal.
-func submitEdit(shell *testcluster.Shell, path, content string, flags ...string) {
+func submitEdit(shell *testcluster.Shell, path, content string) {
 	shell.RunGit("causal", "lock", "--sync", path)
 	shell.WriteFile(path, content)
-	shell.RunGit(append([]string{"causal", "submit", "-m", "Edit " + path, path}, flags...)...)
+	shell.RunGit("causal", "submit", "-m", "Edit "+path, path)
 }
 
 // startServer returns the first line of "git causal ui". stop interrupts it, and requires a clean exit without a report of a data race.

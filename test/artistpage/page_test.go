@@ -3,6 +3,9 @@ package artistpage_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"image"
+	"image/color"
+	"image/png"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -44,7 +47,10 @@ func TestTwoArtistsInTwoOfficesShareAContendedMap(t *testing.T) {
 	alice.waitForText(selectOwnRow(harbor), "bob is waiting")
 
 	// Bob's process downloads a version that Alice pushes while he waits, and leaves his file alone.
-	submitEdit(alice.Shell, harbor, "harbor draft by alice", "--keep-locks")
+	alice.WriteFile(harbor, "harbor draft by alice")
+	alice.waitForText(selectOwnRow(harbor), "Edited")
+	alice.RunGit("causal", "submit", "--keep-locks", "-m", "Draft the harbor", harbor)
+	alice.waitForText(selectOwnRow(harbor), "Unlock")
 	objectID := fmt.Sprintf("%x", sha256.Sum256([]byte("harbor draft by alice")))
 	testcluster.WaitUntil(t, "bob has prefetched the draft", func() bool {
 		_, err := os.Stat(bob.GetPath(".git/lfs/objects/" + objectID[:2] + "/" + objectID[2:4] + "/" + objectID))
@@ -54,8 +60,9 @@ func TestTwoArtistsInTwoOfficesShareAContendedMap(t *testing.T) {
 
 	// She submits the map, and not her unfinished new file.
 	alice.WriteFile(harbor, "harbor by alice")
-	alice.WriteFile("Maps/Sketches/Pier.umap", "unfinished")
-	alice.click(selectOwnRow("Maps/Sketches/Pier.umap"), "")
+	alice.WriteFile("Maps/Sketches/Dusk.png", drawGradient(t))
+	alice.click(selectOwnRow("Maps/Sketches/Dusk.png"), "")
+	alice.waitForScript(`document.querySelector(".preview img")?.naturalWidth > 0`)
 	alice.waitForText(selectOwnRow(harbor), "Edited")
 	alice.click("#results", "Dismiss")
 	alice.checkLayout("overview")
@@ -79,8 +86,19 @@ func TestTwoArtistsInTwoOfficesShareAContendedMap(t *testing.T) {
 	require.Equal(t, "harbor by alice and bob", alice.ReadFile(harbor))
 	require.Equal(t, "Add boats", alice.RunGit("log", "-1", "--format=%s", "--", harbor))
 	alice.click(selectOwnRow(harbor), "Unlock")
-	bob.waitForText("#files [data-key='"+docks+"']", "Locked by carol")
 	alice.waitForText(selectRow(harbor), "Free")
+}
+
+func drawGradient(t *testing.T) string {
+	const width, height = 140, 100
+	gradient := image.NewRGBA(image.Rect(0, 0, width, height))
+	for index := range width * height {
+		row := index / width
+		gradient.Set(index%width, row, color.RGBA{R: uint8(50 + 2*row), G: uint8(50 + row), B: uint8(170 - row), A: 255})
+	}
+	var encoded strings.Builder
+	require.NoError(t, png.Encode(&encoded, gradient))
+	return encoded.String()
 }
 
 // saveFile replaces a file by a rename, as Blender does, which a read-only mode does not prevent.
@@ -125,6 +143,37 @@ func TestSaveOfAHeldFileWarnsAndItsConflictIsResolved(t *testing.T) {
 	require.Equal(t, "docks by bob", bob.ReadFile(docks))
 }
 
+func TestConflictOfAStockPullIsResolvedOnThePage(t *testing.T) {
+	s := newStudio(t)
+	alice, shell := s.cloneAs("alice", "a"), s.cloneAs("bob", "c")
+	submitEdit(alice, harbor, "harbor by alice")
+	shell.CommitFile(harbor, "harbor by bob")
+	shell.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+	bob := openPage(t, shell, "Maps")
+	bob.waitForText(selectOwnRow(harbor), "Conflict")
+	bob.click("#warnings", "Set mine aside")
+	bob.waitForText("dialog[open]", "git causal abort")
+	bob.click("dialog", "Continue")
+	bob.waitForText("#results", "Your version is set aside")
+	bob.waitForAbsence("#warnings .card")
+	require.Equal(t, "harbor by alice", bob.ReadFile(harbor))
+
+	// A remedy of stock Git shows its command, and asks for its placeholder.
+	bob.RunGit("switch", "--quiet", "--detach")
+	bob.click("#directory-actions", "Lock folder")
+	bob.click("dialog", "Continue")
+	bob.waitForText("#results", "Could not lock Maps")
+	bob.click("#results", "Start one here")
+	bob.waitForText("dialog[open]", "git switch -c NAME")
+	bob.pressKeys("lighting" + kb.Enter)
+	bob.waitForText("#branch", "lighting")
+	bob.click("#directory-actions", "Lock folder")
+	bob.click("dialog", "Continue")
+	bob.waitForText(selectOwnRow("Maps/Interiors/Tavern.umap"), "Yours")
+	bob.click("#own-files", "Unlock all")
+	bob.waitForText("#own-files", "Nothing yet")
+}
+
 func TestSparseCloneIsSearchedAndExtendedByKeyboardAndNamesStayText(t *testing.T) {
 	names := []string{
 		`Props/<img src=x onerror=alert(1)>.uasset`, `Props/$(touch x) & 'quoted'.uasset`, "Props/" + strings.Repeat("Long", 55) + ".uasset", "--force.uasset",
@@ -135,7 +184,7 @@ func TestSparseCloneIsSearchedAndExtendedByKeyboardAndNamesStayText(t *testing.T
 	bob.checkLayout("sparse")
 	bob.pressShortcut("/")
 	bob.pressKeys("CRATE props")
-	bob.waitForText(selectRow(crate), "Download folder")
+	bob.waitForText(selectRow(crate)+":only-child", "Download folder")
 	bob.pressKeys(kb.ArrowDown + kb.Enter)
 	bob.waitForText(selectRow(crate), "Lock")
 	require.Equal(t, crate+" v0", bob.ReadFile(crate))

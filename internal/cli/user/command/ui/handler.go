@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,9 +17,12 @@ import (
 
 const (
 	maxRequestSize        = 64 << 20
+	maxPreviewSize        = 32 << 20
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
+
+var previewTypes = map[string]string{".png": "image/png", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp"}
 
 //go:embed page
 var pageFiles embed.FS
@@ -55,6 +60,7 @@ func newHandler(m *monitor) http.Handler {
 		}, m.subscribeToPaths)
 		writeReply(w, result, err)
 	})
+	routes.HandleFunc("GET /preview", m.servePreview)
 	routes.HandleFunc("POST /jobs", func(w http.ResponseWriter, r *http.Request) {
 		var request jobRequest
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestSize)).Decode(&request)
@@ -81,6 +87,21 @@ func writeReply(w http.ResponseWriter, result any, err error) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_, _ = w.Write(body) // The page has left.
+}
+
+// servePreview sends the working file of one of the user's images. Its type is never that of active content.
+func (m *monitor) servePreview(w http.ResponseWriter, r *http.Request) {
+	filePath := r.FormValue("path")
+	m.mutex.Lock()
+	isOwn := slices.ContainsFunc(m.state.listFiles(), func(file fileReport) bool { return file.Path == filePath })
+	m.mutex.Unlock()
+	repo, contentType := m.clone.Load().Repo, previewTypes[strings.ToLower(path.Ext(filePath))]
+	if info, err := repo.GetWorktree().Lstat(filePath); !isOwn || contentType == "" || err != nil || !info.Mode().IsRegular() || info.Size() > maxPreviewSize {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", contentType)
+	http.ServeFile(w, r, repo.GetAbsolutePath(filePath))
 }
 
 // streamState sends the state as a server-sent event, at once and after each change.

@@ -149,7 +149,7 @@ func (m *monitor) runScript(ctx context.Context, commands [][]string) (result jo
 		} else if m.commandSlot.Acquire(ctx, 1) == nil {
 			release = func() { m.commandSlot.Release(1) }
 		}
-		runProcess(ctx, m.root, arguments, &result, &result.messages)
+		runProcess(newProcess(ctx, m.root, arguments), &result, &result.messages)
 		release()
 		if result.Notices = append(earlierNotices, result.Notices...); result.Code != "" {
 			break

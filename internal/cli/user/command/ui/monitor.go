@@ -88,7 +88,11 @@ func (m *monitor) updateState(update func(*pageState)) {
 // reopenClone keeps the old clone if it fails. Status fails for the same reason, and reports it.
 func (m *monitor) reopenClone() {
 	if clone, err := workspace.Open(m.ctx, m.root, output.NewPrinter(io.Discard, io.Discard)); err == nil {
-		clone.Repo.Index = m.clone.Load().Repo.Index // It has decoded the index, and notices a new one.
+		// These caches have the decoded index, which notices a new file, and the trees that a search has decoded.
+		old := m.clone.Load().Repo
+		if clone.Repo.Index = old.Index; clone.Repo.Head == old.Head {
+			clone.Repo.Trees = old.Trees
+		}
 		m.clone.Store(clone)
 	}
 }
@@ -104,12 +108,17 @@ func (m *monitor) getClone() *workspace.Workspace {
 
 // followStatus runs status on request, and periodically while a page is open.
 func (m *monitor) followStatus() {
-	for m.commandSlot.Acquire(m.ctx, 1) == nil {
+	for isFirst := true; m.commandSlot.Acquire(m.ctx, 1) == nil; isFirst = false {
 		m.mutex.Lock()
 		coveredSaveCount := len(m.state.Saves)
 		m.mutex.Unlock()
 		var result statusResult
-		runProcess(m.ctx, m.root, []string{"git", "causal", "status"}, &result, &result.messages)
+		command := newProcess(m.ctx, m.root, []string{"git", "causal", "status"})
+		if !isFirst {
+			// A refresh of the index or of the files' modes takes index.lock, which would make the user's own Git command fail.
+			command.Env = append(command.Env, "GIT_OPTIONAL_LOCKS=0")
+		}
+		runProcess(command, &result, &result.messages)
 		m.reopenClone()
 		m.commandSlot.Release(1)
 		result.limitFiles()
@@ -128,6 +137,7 @@ func (m *monitor) followStatus() {
 			}
 		})
 		requestRun(m.watchRequests)
+		requestRun(m.prefetchRequests)
 		for isDue := false; !isDue; {
 			select {
 			case <-m.ctx.Done():

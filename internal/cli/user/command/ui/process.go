@@ -14,10 +14,13 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/output"
 )
 
 // interruptTimeout is how long an interrupted command may take to finish its step.
 const interruptTimeout = time.Minute
+
+const jsonFlag = "--json"
 
 // messages are the fields that the JSON of every command can have. Code is empty unless the command has failed.
 type messages struct {
@@ -43,7 +46,7 @@ func isCausalCommand(arguments []string) bool {
 func newProcess(ctx context.Context, root string, arguments []string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "git", arguments[1:]...)
 	if program, err := os.Executable(); err == nil && isCausalCommand(arguments) {
-		command = exec.CommandContext(ctx, program, slices.Concat([]string{"--json"}, arguments[2:])...)
+		command = exec.CommandContext(ctx, program, slices.Concat([]string{jsonFlag}, output.ShortenArguments(arguments[2:]))...)
 	}
 	command.Dir, command.WaitDelay = root, interruptTimeout
 	command.Env = append(os.Environ(), "GIT_TERMINAL_PROMPT=0", "GIT_EDITOR=true")
@@ -52,12 +55,11 @@ func newProcess(ctx context.Context, root string, arguments []string) *exec.Cmd 
 }
 
 // runProcess decodes the JSON of a command into result, which contains reply. The output of any other command becomes reply.Message.
-func runProcess(ctx context.Context, root string, arguments []string, result any, reply *messages) {
+func runProcess(command *exec.Cmd, result any, reply *messages) {
 	var stdout, stderr bytes.Buffer
-	command := newProcess(ctx, root, arguments)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err := command.Run()
-	if isCausalCommand(arguments) && json.Unmarshal(stdout.Bytes(), result) == nil {
+	if command.Args[1] == jsonFlag && json.Unmarshal(stdout.Bytes(), result) == nil {
 		return
 	}
 	if reply.Message = strings.TrimSpace(stdout.String() + stderr.String()); err != nil {

@@ -21,11 +21,11 @@ type pageState struct {
 	User string `json:"user"`
 	// Status is nil until the first one has been read.
 	Status *statusResult `json:"status"`
-	// Saves are the local reports of the files that were saved since Status started. A report in Status takes precedence.
+	// Saves are the local reports of the files that were saved since Status started. An uncommitted change in Status takes precedence.
 	Saves []fileReport `json:"saves"`
-	// LastSaved has the paths of the last saves, and SaveCount changes with it, so that the page can repeat a warning.
-	LastSaved []string `json:"last_saved"`
-	SaveCount int      `json:"save_count"`
+	// LastSavedPaths are those of the last saves, and SaveCount changes with it, so that the page can repeat a warning.
+	LastSavedPaths []string `json:"last_saved_paths"`
+	SaveCount      int      `json:"save_count"`
 	// ListingVersion changes when a listed file may have changed its state.
 	ListingVersion int    `json:"listing_version"`
 	Jobs           []*job `json:"jobs"`

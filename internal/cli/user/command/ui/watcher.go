@@ -25,8 +25,8 @@ import (
 const (
 	// eventDelay collects the events of one save. A longer save is examined once per maxEventDelay.
 	eventDelay, maxEventDelay = 10 * time.Millisecond, time.Second
-	// gitIdleDelay keeps status, which can take index.lock, from starting between two steps of the user's Git command.
-	gitIdleDelay = time.Second
+	// gitIdleDelay collects the steps of one Git command.
+	gitIdleDelay = 200 * time.Millisecond
 	// maxExaminedPaths is the number of paths with events above which only status examines them.
 	maxExaminedPaths = 100
 	// maxKqueueFiles bounds a working copy that is watched on macOS, where each file takes a descriptor.
@@ -87,7 +87,7 @@ func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 		case <-timer.C:
 			// A checkout causes the same events as a save. It holds index.lock until the index has its files.
 			if _, lockError := os.Lstat(filepath.Join(gitDirectory, "index.lock")); lockError == nil && len(isPending) > 0 {
-				timer.Reset(maxEventDelay / 10)
+				timer.Reset(gitIdleDelay)
 				continue
 			}
 			paths := slices.Sorted(maps.Keys(isPending))
@@ -123,7 +123,7 @@ func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
 	}
 	reports, _ := checkLocally(m.ctx, clone, saved) // Status reports a failure.
 	m.updateState(func(state *pageState) {
-		state.LastSaved, state.SaveCount = saved.ListPaths(), state.SaveCount+1
+		state.LastSavedPaths, state.SaveCount = saved.ListPaths(), state.SaveCount+1
 		for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
 			state.Saves = append(state.Saves, fileReport{FileReport: report, Remedy: advice.NewRemedy("", report.NextCommand)})
 		}

@@ -6,10 +6,11 @@ import {
 } from "./wording.js";
 
 const MAX_WARNINGS = 3;
+const MESSAGE_PLACEHOLDER = "Describe the change";
 const SEARCH_DELAY_MS = 120;
 // A remedy with one of these options can discard someone's work, so the page asks first.
 const DESTRUCTIVE_OPTION = /^--(overwrite|force|discard|ours|theirs|move|land)/;
-const isDestructive = remedy => remedy.commands.some(words => words[2] === "retract" || words.some(word => DESTRUCTIVE_OPTION.test(word)));
+const isDestructive = remedy => remedy.commands.some(words => ["retract", "abort"].includes(words[2]) || words.some(word => DESTRUCTIVE_OPTION.test(word)));
 
 /** The process's last state, or null before the first. */
 let state = null;
@@ -20,6 +21,8 @@ let listing = null;
 let requestError = "";
 /** Whether a path is submitted, where the user has chosen. */
 const choices = new Map();
+/** The number of each file's last save, which makes the browser load its preview again. */
+const saveCountsByPath = new Map();
 /** The keys of the events that the user has been alerted to. */
 let alertedKeys = null;
 
@@ -29,7 +32,7 @@ let alertedKeys = null;
 function listOwnFiles() {
   const filesByPath = new Map((state.status?.files ?? []).map(file => [file.path, file]));
   for (const file of state.saves ?? []) {
-    if (!isChanged(filesByPath.get(file.path) ?? {})) filesByPath.set(file.path, file);
+    if (filesByPath.get(file.path)?.change !== "uncommitted") filesByPath.set(file.path, file);
   }
   return [...filesByPath.values()].sort((left, right) => left.path < right.path ? -1 : 1);
 }
@@ -180,6 +183,10 @@ function renderListing() {
     createElement("a", {href: buildLink("")}, "All files"),
     names.map((name, index) => createElement("a", {href: buildLink(names.slice(0, index + 1).join("/"))}, createElement("bdi", {}, formatName(name)))),
   ]);
+  const canLockDirectory = directory && !isFiltered && !state.status?.is_offline && listing.entries.some(entry => !entry.is_omitted);
+  updateChildren(getElement("directory-actions"), [canLockDirectory && createButton("Lock folder", {
+    action: "lock", operands: [directory], question: [`Lock every file in ${formatPaths([directory])}?`, "Nobody else can edit those files, or those in its subfolders, until you submit or unlock them."],
+  }, {style: "quiet"})]);
   const ownFilesByPath = new Map(listOwnFiles().map(file => [file.path, file]));
   const createPageLink = (label, direction) => createElement("a", {href: buildLink(directory, Math.max(0, offset + direction * listing.page_size))}, label);
   updateChildren(getElement("files"), [
@@ -190,12 +197,18 @@ function renderListing() {
   ]);
 }
 
+function createPreview({path, is_deleted: isDeleted}) {
+  if (isDeleted || !/\.(png|jpe?g|gif|webp)$/i.test(path)) return null;
+  const url = `preview?${new URLSearchParams({path, save: saveCountsByPath.get(path) ?? 0})}`;
+  return createElement("a", {class: "preview", href: url, target: "_blank", "aria-label": `View ${formatName(path)}`}, createElement("img", {src: url, alt: "", loading: "lazy"}));
+}
+
 function createOwnRow(file) {
   const hasChoice = hasOwnChange(file);
   const canSetAside = hasChoice && file.safe_to_push && file.state !== "new" && !state.status?.is_offline;
   return createElement("li", {class: hasChoice ? "row has-choice" : "row", "data-key": file.path},
     hasChoice && createElement("input", {type: "checkbox", checked: isChosen(file), disabled: file.change === "unpushed", "aria-label": `Submit ${formatName(file.path)}`}),
-    createName(file.path, true), createState(file, describeChange(file)),
+    createName(file.path, true), hasChoice && createPreview(file), createState(file, describeChange(file)),
     createElement("div", {class: "actions"}, createFileButton(file), canSetAside && createActionButton("Set aside", "rescue", file.path, "quiet")));
 }
 
@@ -258,8 +271,8 @@ function createJobCard(job) {
 
 function renderResults() {
   updateChildren(getElement("results"), [
-    (state.jobs ?? []).filter(job => !job.is_running || !isWait(job)).map(createJobCard),
     requestError && createCard("error", {tone: "danger", title: "That did not work", text: requestError}),
+    (state.jobs ?? []).filter(job => !job.is_running || !isWait(job)).reverse().map(createJobCard),
   ]);
 }
 
@@ -279,7 +292,7 @@ function alertToEvents() {
   for (const file of unsafeFiles) {
     const warning = describeWarning(file);
     events.set(`file:${file.path}:${file.state}`, warning);
-    if (state.last_saved?.includes(file.path)) events.set(`save:${state.save_count}`, warning);
+    if (state.last_saved_paths?.includes(file.path)) events.set(`save:${state.save_count}`, warning);
   }
   for (const {path, users} of state.status?.waiters ?? []) events.set(`waiters:${path}:${users}`, {title: `${describeWaiters(users)} for ${formatPaths([path])}`});
   for (const job of state.jobs ?? []) if (!job.is_running && (isWait(job) || !job.commands)) events.set(job.id, describeJob(job));
@@ -339,7 +352,8 @@ function askForConfirmation(title, text, commands = [], placeholders = []) {
   getElement("confirmation-title").textContent = title;
   getElement("confirmation-text").textContent = text;
   getElement("confirmation-command").textContent = formatCommands(commands);
-  getElement("confirmation-fields").replaceChildren(...placeholders.map(name => createElement("label", {}, name, createElement("input", {name, required: true}))));
+  const createField = name => createElement("input", {name, required: true, value: name === MESSAGE_PLACEHOLDER && getElement("message").value});
+  getElement("confirmation-fields").replaceChildren(...placeholders.map(name => createElement("label", {}, name, createField(name))));
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise(resolve => dialog.addEventListener("close", () => {
@@ -349,14 +363,16 @@ function askForConfirmation(title, text, commands = [], placeholders = []) {
 
 /** Starts a job. Its card replaces the results that the user has acted on, and those that need no action. */
 async function startJob(request, sourceKey) {
-  const isPlain = job => job.commands && !job.result.notices?.some(notice => notice.kind !== "info") && parseCommand(job.commands).name !== "rescue";
-  const outdated = (state.jobs ?? []).filter(job => !job.is_running && (job.id === sourceKey || isPlain(job)));
+  const isPlain = job => job.commands && !job.result.notices?.some(notice => notice.kind !== "info");
+  // A rescue's card is the only way back to its version.
+  const isRescue = job => parseCommand(job.commands).name === "rescue" && job.result.files > 0 && !job.result.code;
+  const outdated = (state.jobs ?? []).filter(job => !job.is_running && !isRescue(job) && (job.id === sourceKey || isPlain(job)));
   await sendRequest("POST", "jobs", request);
   if (!requestError) await Promise.all(outdated.map(job => sendRequest("DELETE", `jobs/${job.id}`)));
 }
 
 /** Handles a button: it removes a job, chooses all changes or none, runs a remedy, or runs a named action. */
-async function handleRequest({removedJob, choosesAll, remedy, ...request}, button) {
+async function handleRequest({removedJob, choosesAll, remedy, question, ...request}, button) {
   const sourceKey = button.closest("[data-key]")?.dataset.key;
   if (removedJob) return sendRequest("DELETE", `jobs/${removedJob}`);
   if (choosesAll !== undefined) {
@@ -366,11 +382,14 @@ async function handleRequest({removedJob, choosesAll, remedy, ...request}, butto
   if (remedy) {
     const needsConfirmation = remedy.placeholders || isDestructive(remedy) || remedy.commands.some(words => words[1] !== "causal");
     const context = button.closest(".card")?.querySelector("p")?.textContent ?? "";
-    const values = needsConfirmation ? await askForConfirmation(button.textContent, context, remedy.commands, remedy.placeholders) : {};
+    const abortText = remedy.commands.some(words => words[2] === "abort") ? "\nThis cancels the unfinished Git operation, and discards the text conflicts that you have resolved." : "";
+    const values = needsConfirmation ? await askForConfirmation(button.textContent, context + abortText, remedy.commands, remedy.placeholders) : {};
     return values && startJob({commands: remedy.commands, values}, sourceKey);
   }
-  const rescueText = "Your version is kept on the server, and the file on this computer goes back to the team's version.";
-  if (request.action === "rescue" && !await askForConfirmation(`Set your version of ${formatPaths(request.operands)} aside?`, rescueText)) return;
+  if (request.action === "rescue") {
+    question = [`Set your version of ${formatPaths(request.operands)} aside?`, "It is kept on the server, as is any other change that cannot be submitted. The files on this computer go back to the team's versions."];
+  }
+  if (question && !await askForConfirmation(...question)) return;
   return startJob(request, sourceKey);
 }
 
@@ -426,8 +445,10 @@ document.addEventListener("keydown", event => {
 function applyState(next) {
   const previous = state;
   [state, isConnected] = [next, true];
-  const isSubmitted = job => !job.is_running && !job.result.code && parseCommand(job.commands).name === "submit";
-  if (next.jobs?.some(job => isSubmitted(job) && previous && !previous.jobs?.some(old => old.id === job.id && !old.is_running))) getElement("message").value = "";
+  const hasJustSucceeded = job => !job.is_running && !job.result.code && !previous?.jobs?.some(old => old.id === job.id && !old.is_running);
+  const isSubmitted = job => hasJustSucceeded(job) && job.commands?.flat().some(word => word.replace(/^--message=/, "") === getElement("message").value);
+  if (next.jobs?.some(isSubmitted)) getElement("message").value = "";
+  for (const path of next.last_saved_paths ?? []) saveCountsByPath.set(path, next.save_count);
   const changedPaths = new Set(listOwnFiles().filter(isChanged).map(file => file.path));
   for (const path of choices.keys()) if (!changedPaths.has(path) && !next.status?.code) choices.delete(path);
   if (next.listing_version !== previous?.listing_version) loadListing(!previous);

@@ -21,14 +21,14 @@ const getAuthor = link => link?.author || "someone";
 export function describeState(file, branch) {
   const {lock, missing_link: link} = file;
   const describeOrigin = (name, time) => [name && name !== branch && `on ${formatName(name)}`, time && formatAge(time)].filter(Boolean).join(", ");
-  const lockDetail = lock && describeOrigin(lock.branch, lock.locked_at);
+  const lockDetail = lock && `locked ${describeOrigin(lock.branch, lock.locked_at)}`;
   const linkDetail = link && describeOrigin(link.branch, link.time);
   switch (file.state) {
     case "locked": return {tone: "success", label: "Yours"};
     case "held": return {tone: "danger", label: `Locked by ${lock.owner.name}`, detail: lockDetail};
     case "elsewhere": return {tone: "warning", label: "Yours, in another copy", detail: lock.working_copy?.description};
     case "behind": return {tone: "warning", label: `Newer edit by ${getAuthor(link)}`, detail: linkDetail};
-    case "conflict": return {tone: "danger", label: link ? `Conflicts with ${getAuthor(link)}'s edit` : "Conflict", detail: linkDetail};
+    case "conflict": return {tone: "danger", label: link ? `Conflicts with ${getAuthor(link)}'s edit` : "Conflict"};
     case "new": return {tone: "accent", label: "New file"};
     case "carried": return {tone: "accent", label: "From another branch"};
     case "mergeable": return {tone: "", label: "No lock needed"};
@@ -118,7 +118,10 @@ export function describeJob({commands, is_running: isRunning, result}) {
     merge: result.revision ? ["You have the latest", "Reload the files that are open in your editor."] : ["You already have the latest"],
     download: [`Downloaded ${subject}`],
     edit: [`You can edit ${subject} without a lock`, "If someone else edits it too, your version cannot be submitted."],
-    rescue: result.files ? ["Your version is set aside", `A copy is safe on the server, on ${result.branch}. Reload the file in your editor.`] : ["Nothing to set aside"],
+    rescue: result.files ? [
+      result.files > 1 ? `Your versions of ${formatFileCount(result.files)} are set aside` : "Your version is set aside",
+      `A copy is safe on the server, on ${result.branch}. Reload in your editor.`,
+    ] : ["Nothing to set aside"],
     restore: ["Your version is back", "Check it in your editor, and then submit it."],
   }[name] ?? ["Done", result.message];
   return {tone: "success", title, text: texts.filter(Boolean).join(" ")};
