@@ -146,6 +146,18 @@ func TestMalformedGitRequestsAreRefused(t *testing.T) {
 	fixture.sendRequest("alice", http.MethodGet, fixture.GetURL("a")+"/info/refs?service=git-other", "").expect(t, http.StatusForbidden, "smart protocol")
 	badDepth := gitproto.AppendPacket(gitproto.AppendPacket(nil, "want ", fixture.seed), "deepen many")
 	fixture.sendRequest("alice", http.MethodPost, fixture.GetURL("a")+"/git-upload-pack", string(badDepth)+"0000").expect(t, http.StatusOK, "ERR ", "deepen")
+	for expectedText, arguments := range map[string][]string{
+		fixture.seed + " refs/heads/main": {"want-ref refs/heads/absent", "want-ref refs/heads/main", "have " + fixture.seed},
+		"none of the wanted refs":         {"want-ref refs/heads/absent"},
+		"allows only have lines":          {"want-ref refs/heads/main", "deepen 1"},
+	} {
+		body := append(gitproto.AppendPacket(nil, "command=fetch\n"), gitproto.DelimiterPacket...)
+		for _, argument := range append(arguments, "thin-pack", "ofs-delta") {
+			body = gitproto.AppendPacket(body, argument, "\n")
+		}
+		fixture.sendRequest("alice", http.MethodPost, fixture.GetURL("a")+"/git-upload-pack", string(body)+"0000", "Git-Protocol", "version=2").
+			expect(t, http.StatusOK, expectedText)
+	}
 
 	var bomb bytes.Buffer
 	compressor := gzip.NewWriter(&bomb)

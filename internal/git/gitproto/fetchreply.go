@@ -31,6 +31,13 @@ func (f *FetchRequest) AppendReplyHeader(buffer []byte, common, newShallows []oi
 		}
 		buffer = append(buffer, DelimiterPacket...)
 	}
+	if len(f.ResolvedRefs) > 0 {
+		buffer = AppendPacket(buffer, "wanted-refs\n")
+		for _, ref := range f.ResolvedRefs {
+			buffer = AppendPacket(buffer, ref.ID.String(), " ", ref.Name, "\n")
+		}
+		buffer = append(buffer, DelimiterPacket...)
+	}
 	return AppendPacket(buffer, "packfile\n")
 }
 

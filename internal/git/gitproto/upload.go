@@ -23,10 +23,16 @@ const (
 	SmallBlobLimit   = 256
 )
 
+// MaxWantedRefs limits FetchRequest.WantedRefNames.
+const MaxWantedRefs = 8
+
 // FetchRequest summarizes a fetch, so that the server can answer it, or prepare
 // the repository before git upload-pack reads the same bytes.
 type FetchRequest struct {
 	Wants, Haves []oid.ID
+	// WantedRefNames are the arguments of "want-ref". The server sets ResolvedRefs to those that it has, for the reply.
+	WantedRefNames []string
+	ResolvedRefs   []Ref
 	// Shallows are the commits whose parents the client lacks.
 	Shallows []oid.ID
 	// IsDone reports that the client offers no further haves.
@@ -71,7 +77,7 @@ func ParseUploadRequest(body []byte, isVersion2 bool) (UploadRequest, error) {
 		return UploadRequest{}, err
 	case reader.byteCount != int64(len(body)):
 		return UploadRequest{}, newMalformedError("%d bytes follow the command", int64(len(body))-reader.byteCount)
-	case request.Fetch != nil && len(request.Fetch.Wants) == 0:
+	case request.Fetch != nil && len(request.Fetch.Wants)+len(request.Fetch.WantedRefNames) == 0:
 		return UploadRequest{}, newMalformedError("the fetch has no want line")
 	}
 	return request, nil
@@ -135,6 +141,11 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		f.NeedsRefs = f.NeedsRefs || bytes.Contains(capabilities, []byte("deepen-relative"))
 		f.IncludesTags = f.IncludesTags || bytes.Contains(capabilities, []byte("include-tag"))
 		return err
+	case "want-ref":
+		if f.WantedRefNames = append(f.WantedRefNames, string(value)); len(f.WantedRefNames) > MaxWantedRefs {
+			return newMalformedError("the fetch has more than %d want-ref lines", MaxWantedRefs)
+		}
+		return nil
 	case "have":
 		id, err := parseID(value)
 		f.Haves = append(f.Haves, id)

@@ -112,6 +112,7 @@ func TestParseUploadRequestRefusesBadInput(t *testing.T) {
 		"unknown argument": encodeCommand("ls-refs", "everything"),
 		"no want":          encodeCommand("fetch", "done"),
 		"bad want":         encodeCommand("fetch", "want --help"),
+		"too many refs":    encodeCommand("fetch", slices.Repeat([]string{"want-ref refs/heads/main"}, MaxWantedRefs+1)...),
 		"second command":   append(encodeCommand("fetch", "want "+firstID.String()), encodeCommand("ls-refs")...),
 	} {
 		if _, err := ParseUploadRequest(body, true); !errors.Is(err, ErrMalformed) {

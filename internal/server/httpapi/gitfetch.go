@@ -105,6 +105,8 @@ func (h *Handler) uploadPack(call *exchange) error {
 		switch {
 		case request.ListRefs != nil:
 			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.MatchesName, request.ListRefs.NewReply)
+		case request.Fetch != nil && len(request.Fetch.WantedRefNames) > 0:
+			err = h.serveRefFetch(call, request.Fetch)
 		case request.Fetch != nil:
 			err = h.serveFetch(call, request.Fetch, body)
 		}

@@ -17,6 +17,8 @@ type fetchLimits struct{ commitCount, byteCount int }
 var (
 	catchUpLimits    = fetchLimits{commitCount: 30_000, byteCount: 48 << 20}
 	smallCloneLimits = fetchLimits{commitCount: 4000, byteCount: 8 << 20}
+	// speculativeLimits bound the work for a pack that the client may discard.
+	speculativeLimits = fetchLimits{commitCount: 500, byteCount: 1 << 20}
 )
 
 // Fetch is one round of a fetch.
@@ -28,6 +30,8 @@ type Fetch struct {
 	HasDepthOne bool
 	// IsDone reports that the client offers no further haves.
 	IsDone bool
+	// IsSpeculative reports that the client may not need the pack.
+	IsSpeculative bool
 	// OmitsBlobs leaves out the blobs that are not wanted by ID, like the filter "blob:none".
 	OmitsBlobs bool
 	// KeepsSmallBlobs exempts from OmitsBlobs those below gitproto.SmallBlobLimit. PrepareClone does not support it.
@@ -67,7 +71,9 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 		return r.answerSnapshotFetch(ctx, fetch, wants, reply)
 	}
 	limits := catchUpLimits
-	if len(reply.Common) == 0 && len(wants.commits) > 0 {
+	if fetch.IsSpeculative {
+		limits = speculativeLimits
+	} else if len(reply.Common) == 0 && len(wants.commits) > 0 {
 		limits = smallCloneLimits
 	}
 	commits, err := r.listExclusiveCommits(wants.commits, reply.Common, limits.commitCount)

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
@@ -43,7 +44,10 @@ func (e *UnmergedError) Error() string {
 }
 
 // CommitChanges commits those of changes that isSelected accepts, if there are any, or returns an *UnmergedError.
-func CommitChanges(ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, message string, isSelected func(path string) bool) error {
+// Unless a hook may still refuse the commit, it passes the files that it has read to onStored, before it writes the index.
+func CommitChanges(
+	ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, message string, isSelected func(path string) bool, onStored func([]trees.File),
+) error {
 	if err := RefuseUnmergedPaths(ctx, repo, snapshot.ListChangedPaths(changes, snapshot.Change.IsUnmerged)); err != nil {
 		return err
 	}
@@ -51,7 +55,14 @@ func CommitChanges(ctx context.Context, repo *gitrepo.Repository, changes []snap
 	paths := snapshot.ListChangedPaths(changes, func(change snapshot.Change) bool {
 		return change.IsUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
 	})
-	if err := StagePaths(ctx, repo, paths); err != nil {
+	files, err := snapshot.ExamineFiles(ctx, repo, paths, true)
+	if err != nil {
+		return err
+	}
+	if !needsGitCommit(repo) {
+		onStored(sliceutil.MapSlice(files, func(file snapshot.WorkingFile) trees.File { return file.File }))
+	}
+	if err := StageFiles(ctx, repo, files, oid.Zero); err != nil {
 		return err
 	}
 	// Staging a file can also undo its change.

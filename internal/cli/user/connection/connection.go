@@ -80,6 +80,24 @@ func (c *Connection) FetchCommits(ctx context.Context, branches []string, revisi
 	return c.RunWithFailover(ctx, func() error { return gittransfer.Fetch(ctx, c.repo, branches, revisions) })
 }
 
+// StartEarlyFetch downloads the new commits of branches into memory, beside the lock request whose refusal would ask for them.
+func (c *Connection) StartEarlyFetch(ctx context.Context, branches ...string) {
+	if fetch := gittransfer.PrepareSpeculativeFetch(ctx, c.repo, branches); fetch != nil {
+		c.Early.pack.start(c.gitReplicaURL, func() (gittransfer.SpeculativePack, bool, error) {
+			pack, err := fetch()
+			return pack, false, err
+		})
+	}
+}
+
+// StoreEarlyFetch adds those commits to the clone. It does not wait for a replica that the API client has left.
+// After any failure the commits are still missing, so the caller's own fetch gets them.
+func (c *Connection) StoreEarlyFetch(ctx context.Context) {
+	if reply := c.Early.pack.takeReply(func(url string) bool { return url == c.GetReplicaURL() }); reply != nil && reply.err == nil {
+		_ = reply.value.Store(ctx, c.repo)
+	}
+}
+
 // UseReplica points git at replicaURL.
 func (c *Connection) UseReplica(replicaURL string) {
 	c.gitReplicaURL = replicaURL

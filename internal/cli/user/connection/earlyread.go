@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/localstate"
 )
 
@@ -63,6 +64,8 @@ type earlyReads struct {
 	carry    earlyRead[api.CarryRequest, api.CarryReply]
 	chain    earlyRead[client.ChainQuery, api.Chain]
 	ownLocks earlyRead[KnownLocks, api.LockList]
+	// pack has the URL of its replica as its query.
+	pack earlyRead[string, gittransfer.SpeculativePack]
 	// RequestedKeys has the filekey.Key of each path of the command's lock requests, which a list of ownLocks can overtake.
 	RequestedKeys sync.Map
 }
@@ -72,6 +75,7 @@ func (e *earlyReads) Discard() {
 	e.carry.pending.Store(nil)
 	e.chain.pending.Store(nil)
 	e.ownLocks.pending.Store(nil)
+	e.pack.pending.Store(nil)
 }
 
 func (e *earlyReads) StartBranch(ctx context.Context, name string) {

@@ -16,6 +16,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
@@ -36,32 +37,48 @@ func canFetchDirectly(repo *gitrepo.Repository) bool {
 		repo.Config.Get("transfer.fsckobjects")+repo.Config.Get("fetch.fsckobjects") == ""
 }
 
-// fetchCommitsDirectly reports whether it has downloaded commits. If not, "git fetch" repeats or explains the failure.
+// fetchCommitsDirectly reports whether the clone now has commits. If not, "git fetch" repeats or explains the failure.
 func fetchCommitsDirectly(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID) bool {
+	haves, missing := listHaves(ctx, repo), repo.Objects.ListMissing(commits)
+	return len(haves) > 0 && (len(missing) == 0 || fetchPack(ctx, repo, missing, haves) == nil)
+}
+
+// listHaves returns the commits that a direct fetch offers, or none if the clone must use "git fetch".
+func listHaves(ctx context.Context, repo *gitrepo.Repository) []oid.ID {
 	if !canFetchDirectly(repo) {
-		return false
+		return nil
 	}
 	localTips, localError := ListLocalTips(ctx, repo)
 	defaultTip, defaultError := repo.Refs.Read(ctx, repo.GetTrackingRef(api.DefaultBranch))
 	ownTip, ownError := repo.Refs.Read(ctx, repo.GetTrackingRef(repo.Branch))
-	haves := slices.DeleteFunc(append(localTips[:min(len(localTips), maxHaveCount)], defaultTip, ownTip, repo.SharedBase), oid.ID.IsZero)
-	return cmp.Or(localError, defaultError, ownError) == nil && len(haves) > 0 && fetchPack(ctx, repo, commits, haves) == nil
+	if cmp.Or(localError, defaultError, ownError) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(append(localTips[:min(len(localTips), maxHaveCount)], defaultTip, ownTip, repo.SharedBase), oid.ID.IsZero)
 }
 
-// fetchPack stores wants, and what they reach and haves do not. Of those blobs it gets only the LFS pointers and others as small,
-// which cost less than their trees and save a checkout another round trip. If the
-// server knows none of haves, it returns errNoPack instead of the whole history.
+// fetchPack stores wants, and what they reach and haves do not. If the server knows none of haves, it returns errNoPack instead of the whole history.
 func fetchPack(ctx context.Context, repo *gitrepo.Repository, wants, haves []oid.ID) error {
+	request := formatFetchRequest(sliceutil.MapSlice(wants, func(id oid.ID) string { return "want " + id.String() }), haves)
+	return repo.Post(ctx, string(gitproto.UploadPack), bytes.NewReader(request), func(reply io.Reader) error {
+		packets, err := skipToPack(reply)
+		if err != nil {
+			return err
+		}
+		return indexPack(ctx, repo, func(pack io.Writer) error { return packets.CopySideband(pack, io.Discard) })
+	})
+}
+
+// formatFetchRequest asks, of the blobs that wantLines reach, only for the LFS pointers and others as small,
+// which cost less than their trees and save a checkout another round trip.
+func formatFetchRequest(wantLines []string, haves []oid.ID) []byte {
 	request := append(gitproto.AppendPacket(nil, "command=fetch\n"), gitproto.DelimiterPacket...)
 	filter := gitproto.SmallBlobsFilter
 	if len(haves) == 0 {
 		filter = "filter blob:none"
 	}
-	for _, argument := range []string{"thin-pack", "ofs-delta", "no-progress", filter} {
+	for _, argument := range append([]string{"thin-pack", "ofs-delta", "no-progress", filter}, wantLines...) {
 		request = gitproto.AppendPacket(request, argument, "\n")
-	}
-	for _, id := range wants {
-		request = gitproto.AppendPacket(request, "want ", id.String(), "\n")
 	}
 	for _, id := range haves {
 		request = gitproto.AppendPacket(request, "have ", id.String(), "\n")
@@ -69,19 +86,21 @@ func fetchPack(ctx context.Context, repo *gitrepo.Repository, wants, haves []oid
 	if len(haves) == 0 {
 		request = gitproto.AppendPacket(request, "done\n")
 	}
-	request = append(request, gitproto.FlushPacket...)
-	return repo.Post(ctx, string(gitproto.UploadPack), bytes.NewReader(request), func(reply io.Reader) error {
-		packets := gitproto.NewReader(bufio.NewReaderSize(reply, 64<<10))
-		for {
-			kind, line, err := packets.ReadLine()
-			if err != nil || kind == gitproto.KindFlush {
-				return cmp.Or(err, errNoPack)
-			}
-			if string(line) == "packfile" {
-				return indexPack(ctx, repo, func(pack io.Writer) error { return packets.CopySideband(pack, io.Discard) })
-			}
+	return append(request, gitproto.FlushPacket...)
+}
+
+// skipToPack returns a reader at the section of reply that has the pack.
+func skipToPack(reply io.Reader) (*gitproto.Reader, error) {
+	packets := gitproto.NewReader(bufio.NewReaderSize(reply, 64<<10))
+	for {
+		kind, line, err := packets.ReadLine()
+		if err != nil || kind == gitproto.KindFlush {
+			return nil, cmp.Or(err, errNoPack)
 		}
-	})
+		if string(line) == "packfile" {
+			return packets, nil
+		}
+	}
 }
 
 // indexPack adds the pack that write produces to the clone.

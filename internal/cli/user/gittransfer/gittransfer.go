@@ -71,7 +71,7 @@ func FetchTip(ctx context.Context, repo *gitrepo.Repository, branch string, tip 
 		return oldTip, err
 	}
 	// Only Git's own listing of the branch may move the ref backward: tip may be older than another process's fetch.
-	if fetchCommitsDirectly(ctx, repo, append(repo.Objects.ListMissing(otherCommits), tip)) {
+	if fetchCommitsDirectly(ctx, repo, append(slices.Clone(otherCommits), tip)) {
 		isFastForward, _ := repo.Ancestry.IsAncestor(oldTip, tip) // After an error Git decides.
 		update := refdb.Update{Name: trackingRef, New: tip, Old: &oldTip}
 		if (isFastForward || oldTip.IsZero()) && refdb.Apply(ctx, repo.Git, "fetch: fast-forward", update) == nil {

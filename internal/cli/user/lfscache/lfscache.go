@@ -122,13 +122,17 @@ func (c Cache) downloadFiles(ctx context.Context, files []lfsfiles.PointerFile) 
 	return c.GetTransfers().Download(ctx, lfstransfer.ListRequests(bases))
 }
 
-// Upload sends the LFS objects that a push of tips needs.
-func (c Cache) Upload(ctx context.Context, tips ...oid.ID) error {
+// Upload sends the LFS objects that a push of tips needs, except those of uploaded.
+func (c Cache) Upload(ctx context.Context, uploaded []lfstransfer.Request, tips ...oid.ID) error {
 	requests, err := lfsfiles.ListUnpushedObjects(ctx, c.WorkingCopy, tips...)
 	if err != nil {
 		return err
 	}
-	return c.GetTransfers().Upload(ctx, requests)
+	isUploaded := pointerSet{}
+	for _, request := range uploaded {
+		isUploaded[request.Pointer] = true
+	}
+	return c.GetTransfers().Upload(ctx, slices.DeleteFunc(requests, func(request lfstransfer.Request) bool { return isUploaded[request.Pointer] }))
 }
 
 // GetTransfers connects the working copy's store with the server.

@@ -45,6 +45,11 @@ func ListUnpushedObjects(ctx context.Context, repo *gitrepo.Repository, tips ...
 			}
 		}
 	}
+	return ListUploads(ctx, repo, files, replaced)
+}
+
+// ListUploads returns the local LFS objects of files. The base of each is the one of replaced that has its path.
+func ListUploads(ctx context.Context, repo *gitrepo.Repository, files, replaced []trees.File) ([]lfstransfer.Request, error) {
 	pointerFiles, err := SelectPointerFiles(ctx, repo, files)
 	if err != nil {
 		return nil, err

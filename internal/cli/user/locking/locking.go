@@ -92,6 +92,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	}
 	if options.Sync {
 		l.repo.Index.Preload()
+		l.server.StartEarlyFetch(ctx, l.repo.Branch)
 	}
 	request, err := BuildLockRequest(l.repo, options.Paths)
 	if err != nil {

@@ -157,6 +157,7 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 			headRevisions = append(headRevisions, revision)
 		}
 	}
+	l.server.StoreEarlyFetch(ctx)
 	tip, err := branches.FetchTip(ctx, l.repo, l.server, branch.Name, branch.Tip, headRevisions...)
 	if err != nil {
 		return err

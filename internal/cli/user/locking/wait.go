@@ -1,6 +1,7 @@
 package locking
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -64,9 +65,16 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 			}
 			break
 		}
+		lastLock := cmp.Or(blockingLock, refusal.ListRefusedFiles(err)[0].Lock)
 		stopRenewal := startTurnRenewal(ctx, l.server, queue)
 		if err = followHead(ctx, l.repo, job.Options); err == nil {
 			l.repo.Index.Preload()
+			// The file's new head is probably on the branch of its last holder.
+			fetchedBranches := []string{l.repo.Branch}
+			if lastLock != nil && lastLock.Branch != l.repo.Branch {
+				fetchedBranches = append(fetchedBranches, lastLock.Branch)
+			}
+			l.server.StartEarlyFetch(ctx, fetchedBranches...)
 			l.server.Early.StartCatchUp(ctx, job.request)
 			job.result.Locks, err = l.RequestLocks(ctx, job.request)
 			err = l.syncAndLock(ctx, job, err)

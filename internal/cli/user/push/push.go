@@ -38,6 +38,8 @@ type Pusher struct {
 	ReleaseMessages []string
 	// fullReplicaURLs have refused a write because of their disks.
 	fullReplicaURLs []string
+	// earlyUpload is nil unless StartEarlyUpload has begun one that no push has waited for.
+	earlyUpload *earlyUpload
 
 	repo     *gitrepo.Repository
 	server   *connection.Connection
@@ -101,9 +103,13 @@ func (p *Pusher) runWithDiskFailover(ctx context.Context, write func() error) er
 }
 
 func (p *Pusher) uploadToReplica(ctx context.Context, commit oid.ID) error {
+	uploaded, err := p.finishEarlyUpload()
 	p.server.FollowReplica()
 	defer p.server.FollowReplica()
-	if err := p.tracker.GetCache().Upload(ctx, commit); err != nil {
+	if err == nil {
+		err = p.tracker.GetCache().Upload(ctx, uploaded, commit)
+	}
+	if err != nil {
 		return cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseFailedUpload(err))
 	}
 	p.UploadedCommit = commit

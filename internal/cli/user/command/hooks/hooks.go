@@ -114,7 +114,7 @@ func UploadBeforePush(ctx context.Context, updates string, reporter notice.Repor
 	}
 	clone.Server.UseReplica(replicaURL)
 	clone.Server.PreferReplica(replicaURL)
-	return branches.NewTracker(clone.Repo, clone.Server, clone.Reporter).GetCache().Upload(ctx, tips...)
+	return branches.NewTracker(clone.Repo, clone.Server, clone.Reporter).GetCache().Upload(ctx, nil, tips...)
 }
 
 func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string, credentials remote.Credentials) (string, error) {

@@ -101,7 +101,8 @@ func (s *submitter) applyCommit(ctx context.Context, plan commitPlan, message st
 	if err := stageSubmodules(ctx, s.repo, s.reporter, plan.isSelected); err != nil {
 		return err
 	}
-	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected))
+	startUpload := func(files []trees.File) { s.pusher.StartEarlyUpload(ctx, files) }
+	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected, startUpload))
 }
 
 // storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not

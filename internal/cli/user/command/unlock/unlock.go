@@ -75,7 +75,7 @@ func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) 
 	if err != nil {
 		return result, err
 	}
-	go func() { _, _ = u.repo.Index.Read() }() // findEdits then gets the cached index, or repeats the error.
+	u.repo.Index.Preload()
 	request := release.Request{Selectors: selectors, IsForced: options.Force}
 	state, err := u.readSnapshot(ctx, request, options.Paths, &result)
 	if err != nil {

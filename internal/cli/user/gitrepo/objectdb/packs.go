@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
 )
@@ -17,7 +19,8 @@ import (
 const (
 	baseCacheSize = 96 << 20
 	// maxAlternateDepth is Git's limit on the nesting of alternates.
-	maxAlternateDepth = 5
+	maxAlternateDepth  = 5
+	maxConcurrentOpens = 4
 )
 
 // listAlternates returns directory and the object directories that it borrows from.
@@ -89,15 +92,19 @@ func (s *packSet) scan(directories []string) {
 				continue
 			}
 			pathStem := filepath.Join(directory, "pack", name)
-			file := filesByStem[pathStem]
-			if file == nil {
-				file, _ = pack.Open(pathStem, s.cache)
-			}
-			if file != nil {
-				packs = append(packs, openPack{pathStem, file})
-			}
+			packs = append(packs, openPack{pathStem, filesByStem[pathStem]})
 		}
 	}
+	// Each fetch adds a pack until Git's maintenance runs, and a command waits for all of them before its first request.
+	var opening errgroup.Group
+	opening.SetLimit(maxConcurrentOpens)
+	for index := range packs {
+		if opened := &packs[index]; opened.file == nil {
+			opening.Go(func() error { opened.file, _ = pack.Open(opened.pathStem, s.cache); return nil })
+		}
+	}
+	_ = opening.Wait()
+	packs = slices.DeleteFunc(packs, func(opened openPack) bool { return opened.file == nil })
 	slices.SortFunc(packs, func(left, right openPack) int { return right.file.GetObjectCount() - left.file.GetObjectCount() })
 	s.packs.Store(&packs)
 }
