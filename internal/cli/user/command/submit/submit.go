@@ -139,7 +139,7 @@ func (s *submitter) pushSubmission(ctx context.Context, plan *submitPlan, option
 		return oid.Zero, err
 	}
 	_ = checkout.KeepRespelledDirectories(ctx, s.repo, s.repo.BaseRevision, submitted.Commit) // After an error, "git causal download" can add them.
-	s.repo.Index.Preload() // The checkout of a merge, and the read-only mode of a released file, edit the index again.
+	s.repo.Index.Preload()                                                                    // The checkout of a merge, and the read-only mode of a released file, edit the index again.
 	// The push repeats an upload that another replica may accept.
 	if err := s.pusher.UploadObjects(ctx, submitted.Commit); err != nil && !connection.IsOffline(err) {
 		return oid.Zero, err
