@@ -105,6 +105,8 @@ type receiver struct {
 	t testing.TB
 	// reject, if set, answers in place of an acknowledgement.
 	reject atomic.Pointer[http.HandlerFunc]
+	// maxBodySize, unless it is 0, is the size in bytes above which the status is 413.
+	maxBodySize atomic.Int64
 
 	mutex    sync.Mutex
 	verifier *standardwebhooks.Webhook
@@ -130,6 +132,10 @@ func (r *receiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return // The replica has stopped.
+	}
+	if limit := r.maxBodySize.Load(); limit > 0 && int64(len(body)) > limit {
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+		return
 	}
 	if reject := r.reject.Load(); reject != nil {
 		(*reject)(writer, request)

@@ -10,8 +10,9 @@ import (
 )
 
 // A page ends at either limit: the number of its events, or the bytes of their paths and ref names.
+// They keep a usual message below 1 MiB, which is the default limit of nginx.
 const (
-	maxPageEventCount = 2000
+	maxPageEventCount = 1000
 	maxPageTextSize   = 256 << 10
 )
 
@@ -23,8 +24,8 @@ type delivery struct {
 	cursors [3]state.LogPosition
 }
 
-// readPage returns the next messages for hook, whose delivery has reached progress.
-func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, progress state.WebhookProgress) (page []delivery, hasMore bool) {
+// readPage returns the next messages for hook, whose delivery has reached progress. They have at most maxEventCount events.
+func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, progress state.WebhookProgress, maxEventCount int) (page []delivery, hasMore bool) {
 	sources, formatID := listSources(view, keys, hook, progress), newIDFormatter(view)
 	next := delivery{epoch: view.GetEpoch(), cursors: progress.Cursors}
 	next.message = api.WebhookMessage{Repository: string(keys), Time: time.Now().UTC().Truncate(time.Second)}
@@ -40,7 +41,7 @@ func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, p
 	}
 	eventCount, textSize := 0, 0
 	for position, event := range mergeSources(sources) {
-		if eventCount++; eventCount > maxPageEventCount || textSize > maxPageTextSize {
+		if eventCount++; eventCount > maxEventCount || textSize > maxPageTextSize {
 			return page, true
 		}
 		textSize += measureText(event)
@@ -49,8 +50,9 @@ func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, p
 			event.Changes[0].ID = event.ID
 			// One request per change could not keep up with a busy repository over any real round trip.
 			if last := len(page) - 1; last >= 0 && page[last].message.Type == api.WebhookEventLock {
-				event.Changes, page = append(page[last].message.Changes, event.Changes[0]), page[:last]
-				event.ID = event.Changes[0].ID + "_" + event.ID
+				changes := page[last].message.Changes
+				changes = append(changes, event.Changes[0])
+				event.ID, event.Changes, page = changes[0].ID+"_"+event.ID, changes, page[:last]
 			}
 		}
 		next.message, next.cursors[slices.Index(api.WebhookEvents, event.Type)] = event, position

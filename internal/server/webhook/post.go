@@ -28,6 +28,8 @@ const (
 	maxReplySize = 64 << 10
 )
 
+var errTooLarge = errors.New("the receiver answered with status 413, because the message is too large for it")
+
 // newHTTPClient returns a client that follows no redirect, since that would send a signed message to a URL that no admin chose.
 func newHTTPClient() *http.Client {
 	dialer := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
@@ -69,10 +71,12 @@ func postMessage(ctx context.Context, client *http.Client, hook state.Webhook, m
 	defer response.Body.Close()
 	// The status alone decides. Reading the body only lets the connection be reused.
 	_, _ = io.CopyN(io.Discard, response.Body, maxReplySize)
-	switch response.StatusCode / 100 {
-	case 2:
+	switch class := response.StatusCode / 100; {
+	case class == 2:
 		return nil
-	case 3:
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		return errTooLarge
+	case class == 3:
 		return fmt.Errorf("the receiver answered with status %d, and redirects are not followed", response.StatusCode)
 	default:
 		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -38,13 +39,14 @@ func (s *sender) run(ctx context.Context) {
 	client := newHTTPClient()
 	defer client.CloseIdleConnections()
 	var drainedSequence uint64
+	maxEventCount := maxPageEventCount
 	for ctx.Err() == nil {
 		var page []delivery
 		var hasMore bool
 		if sequence := s.store.GetSequence(); sequence != drainedSequence {
 			err := s.store.Read(func(view *state.View) error {
 				if _, exists := s.keys.Webhook(s.hook.ID).Get(view); exists {
-					page, hasMore = readPage(view, s.keys, s.hook, *s.progress.Load())
+					page, hasMore = readPage(view, s.keys, s.hook, *s.progress.Load(), maxEventCount)
 				}
 				return nil
 			})
@@ -59,7 +61,8 @@ func (s *sender) run(ctx context.Context) {
 		}
 		for _, next := range page {
 			if !s.deliver(ctx, client, next) {
-				return
+				maxEventCount, drainedSequence, hasMore = len(next.message.Changes)/2, 0, true
+				break
 			}
 		}
 		if !hasMore {
@@ -68,7 +71,7 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
-// deliver repeats next until the receiver acknowledges it, or ctx ends.
+// deliver repeats next until the receiver acknowledges it. It returns false if ctx ends, or if next is a batch that must be split.
 func (s *sender) deliver(ctx context.Context, client *http.Client, next delivery) (isAcknowledged bool) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := postMessage(ctx, client, s.hook, next.message)
@@ -76,9 +79,10 @@ func (s *sender) deliver(ctx context.Context, client *http.Client, next delivery
 			s.recordSuccess(next)
 			return true
 		}
-		if ctx.Err() == nil {
-			s.recordFailure(err)
+		if ctx.Err() != nil || errors.Is(err, errTooLarge) && len(next.message.Changes) > 1 {
+			return false
 		}
+		s.recordFailure(err)
 		if !timing.Sleep(ctx, delay) {
 			return false
 		}

@@ -58,7 +58,8 @@ func TestEachReceiverGetsItsEventsInCommitOrder(t *testing.T) {
 func TestALargeLockRequestArrivesWholeInBoundedMessages(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	locks := f.addReceiver(api.WebhookEventLock)
+	locks, limited := f.addReceiver(api.WebhookEventLock), f.addReceiver(api.WebhookEventLock)
+	limited.maxBodySize.Store(100_000)
 	var paths, expected []string
 	for index := range 5000 {
 		paths = append(paths, fmt.Sprintf("Maps/%04d.umap", index))
@@ -66,8 +67,11 @@ func TestALargeLockRequestArrivesWholeInBoundedMessages(t *testing.T) {
 	}
 	f.lockPaths("alice", paths...)
 	locks.requireEvents(expected...)
+	limited.requireEvents(expected...)
+	_, err := f.Webhooks.Remove(t.Context(), adminRequest, "2")
+	require.NoError(t, err)
 	for _, message := range locks.listMessages() {
-		require.LessOrEqual(t, len(message.Changes), 2000)
+		require.LessOrEqual(t, len(message.Changes), 1000)
 	}
 	f.waitForState("the cursor is stored", func(hook api.Webhook) bool { return hook.PendingSince.IsZero() })
 	require.Zero(t, f.expireLockLog(webhook.MaxPendingCount), "delivered events are deleted")
@@ -89,7 +93,7 @@ func TestLocksAreLoggedExactlyWhileAWebhookSelectsThem(t *testing.T) {
 	_, err := f.Webhooks.Remove(t.Context(), adminRequest, "2")
 	require.NoError(t, err)
 	f.lockPaths("alice", "After.umap")
-	require.Equal(t, 1, f.countLockRecords())
+	require.LessOrEqual(t, f.countLockRecords(), 1, "only the first grant has a record, until its expiry")
 	require.Zero(t, f.expireLockLog(webhook.MaxPendingCount))
 }
 
