@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -75,14 +75,14 @@ func ListRepublishedFiles(ctx context.Context, repo *gitrepo.Repository, reports
 
 // DescribeTaken returns a few lines that say whose work a submit would publish, and whose it would not.
 func DescribeTaken(files []TakenFile) []string {
-	published, withheld, unchosen := linksource.SourcePaths{}, linksource.SourcePaths{}, linksource.SourcePaths{}
-	byRetractor := map[string]linksource.SourcePaths{}
+	published, withheld, unchosen := localcarry.SourcePaths{}, localcarry.SourcePaths{}, localcarry.SourcePaths{}
+	byRetractor := map[string]localcarry.SourcePaths{}
 	for _, file := range files {
 		group := withheld
 		switch {
 		case file.IsRetracted:
 			if byRetractor[file.RetractedBy] == nil {
-				byRetractor[file.RetractedBy] = linksource.SourcePaths{}
+				byRetractor[file.RetractedBy] = localcarry.SourcePaths{}
 			}
 			group = byRetractor[file.RetractedBy]
 		case file.NeedsLand:
@@ -90,7 +90,7 @@ func DescribeTaken(files []TakenFile) []string {
 		case file.IsPublished:
 			group = published
 		}
-		group.Add(file.Author, file.Branch, linksource.LabelDelete(file.Path, file.IsDeleted))
+		group.Add(file.Author, file.Branch, localcarry.LabelDelete(file.Path, file.IsDeleted))
 	}
 	lines := published.Describe("A submit would also publish work from other branches:")
 	lines = append(lines, unchosen.Describe("A submit would stop at unlanded work that you have not edited, and publishes it only with --land:")...)

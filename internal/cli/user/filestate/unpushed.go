@@ -129,7 +129,7 @@ func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch str
 		if edits.Changes, err = changeset.ListUnpushedFiles(ctx, repo); err != nil {
 			return edits, err
 		}
-		return edits, addLockedChanges(ctx, repo, locks, edits.Changes)
+		return edits, lockset.AddLockedChanges(ctx, repo, edits.Changes, locks)
 	}
 	worktree, err := repo.OpenWorktree(ctx, branch)
 	if worktree == nil {
@@ -137,13 +137,7 @@ func FindUnpushedEdits(ctx context.Context, repo *gitrepo.Repository, branch str
 		return edits, err
 	}
 	edits.SubmitCommand, edits.Changes = advice.Run("git -C", worktree.Root).With("causal submit"), changeset.LocalFiles{}
-	return edits, addLockedChanges(ctx, worktree, locks, edits.Changes)
-}
-
-func addLockedChanges(ctx context.Context, repo *gitrepo.Repository, locks []api.Lock, files changeset.LocalFiles) error {
-	changes, err := snapshot.ListChangesAt(ctx, repo, sliceutil.MapSlice(lockset.ExpandLocks(locks), lockset.GetLockPath))
-	files.AddChanges(changes)
-	return err
+	return edits, lockset.AddLockedChanges(ctx, worktree, edits.Changes, locks)
 }
 
 // FindUnpushedFiles returns the files that the unpushed commits of a local branch change.

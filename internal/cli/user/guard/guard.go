@@ -3,7 +3,6 @@
 package guard
 
 import (
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -18,7 +17,6 @@ type Guard struct {
 	store    *localstate.Store
 	reporter notice.Reporter
 
-	tracker *branches.Tracker
 	checker *filestate.Checker
 }
 
@@ -26,7 +24,6 @@ type Guard struct {
 func NewGuard(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *Guard {
 	return &Guard{
 		repo: repo, server: server, store: store, reporter: reporter,
-		tracker: branches.NewTracker(repo, server, reporter),
 		checker: filestate.NewChecker(repo, server, store, reporter),
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
@@ -140,7 +139,7 @@ func RefuseUnchosenChanges(
 	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change, selectors []pathspec.Selector,
 ) error {
 	unchosen, err := listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, selectors))
-	isSelected := selection.NewFilter(selectors).Match
+	isSelected := pathspec.NewFilter(selectors).Match
 	selectedPaths := slices.DeleteFunc(sliceutil.MapSlice(unchosen, GetChangedPath), func(path string) bool { return !isSelected(path) })
 	if err != nil || len(selectedPaths) == 0 {
 		return err

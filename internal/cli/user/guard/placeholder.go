@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -40,9 +41,9 @@ func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock)
 	if err != nil {
 		return err
 	}
-	result, err := g.tracker.GetCache().ReplacePlaceholders(ctx, files)
+	result, err := lfscache.New(g.repo, g.server).ReplacePlaceholders(ctx, files)
 	if unfiltered, isUnfiltered := errors.AsType[*checkout.UnfilteredError](err); isUnfiltered {
-		return refusal.RefuseUnfilteredFiles(unfiltered, " Your locks are held; do not edit it yet.")
+		return checkout.RefuseUnfilteredFiles(unfiltered, " Your locks are held; do not edit it yet.")
 	}
 	if err == nil && result.PlaceholderCount > 0 {
 		err = errors.New("the server lacks its LFS object")

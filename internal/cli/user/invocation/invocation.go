@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/output"
@@ -83,7 +84,7 @@ func (a *Invocation) InClone(action func(ctx context.Context, clone *workspace.W
 		if err != nil {
 			return err
 		}
-		return refusal.ExplainError(action(command.Context(), clone, arguments))
+		return checkout.ExplainError(action(command.Context(), clone, arguments))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
@@ -34,6 +35,11 @@ const (
 type Cache struct {
 	WorkingCopy *gitrepo.Repository
 	Server      *client.Client
+}
+
+// New returns the cache of repo, which server fills.
+func New(repo *gitrepo.Repository, server *connection.Connection) Cache {
+	return Cache{WorkingCopy: repo, Server: server.Client}
 }
 
 type pointerSet map[lfspointer.Pointer]bool

@@ -1,4 +1,4 @@
-// Package localcarry reads the carries in the unpushed commits of a branch.
+// Package localcarry reads the carries in the unpushed commits of a branch, and names the sources of their files in messages.
 package localcarry
 
 import (

@@ -36,7 +36,6 @@ import (
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/restoreplan"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
@@ -181,7 +180,7 @@ func BuildLockRequest(repo *gitrepo.Repository, arguments []string) (api.LockReq
 
 // expandLockRequest is lockrequest.AddArguments for the path arguments texts, in the base revision.
 func expandLockRequest(repo *gitrepo.Repository, texts []string, request api.LockRequest) (api.LockRequest, error) {
-	selectors, err := selection.ParseLockSelectors(repo, texts)
+	selectors, err := pathspec.ParseLockSelectors(repo, texts)
 	if err != nil {
 		return request, err
 	}

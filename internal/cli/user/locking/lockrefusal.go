@@ -14,7 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/plan/catchup"
@@ -66,7 +66,7 @@ func (l *Locker) explainRefusedLock(ctx context.Context, job *lockJob, err error
 // shortenRefusal leaves the first line of the first few files in the message of a refusal of many.
 func shortenRefusal(err error) {
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
-	if !isRefusal || len(refusal.Files) <= linksource.MaxListedSources {
+	if !isRefusal || len(refusal.Files) <= localcarry.MaxListedSources {
 		return
 	}
 	lines := []string{fmt.Sprintf("%d files were refused. Nothing was locked.", len(refusal.Files))}
@@ -74,11 +74,11 @@ func shortenRefusal(err error) {
 	isBehind := func(file *api.Refusal) bool { return file.Code == api.CodeBehind }
 	held := slices.DeleteFunc(slices.Clone(refusal.Files), isBehind)
 	behind := slices.DeleteFunc(slices.Clone(refusal.Files), func(file *api.Refusal) bool { return !isBehind(file) })
-	for _, file := range slices.Concat(held, behind)[:linksource.MaxListedSources] {
+	for _, file := range slices.Concat(held, behind)[:localcarry.MaxListedSources] {
 		firstLine, _, _ := strings.Cut(file.Message, "\n")
 		lines = append(lines, "  "+firstLine)
 	}
-	lines = append(lines, fmt.Sprintf("  and %d more", len(refusal.Files)-linksource.MaxListedSources))
+	lines = append(lines, fmt.Sprintf("  and %d more", len(refusal.Files)-localcarry.MaxListedSources))
 	advice.SetMessage(refusal, lines)
 }
 

@@ -29,7 +29,6 @@ import (
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -69,7 +68,7 @@ func (l *Locker) syncAndLock(ctx context.Context, job *lockJob, err error) error
 
 // updateRequestedPaths makes the request follow a sync, which may have added, moved or removed selected files.
 func updateRequestedPaths(repo *gitrepo.Repository, job *lockJob) error {
-	selectors, parseError := selection.ParseLockSelectors(repo, job.Options.Paths)
+	selectors, parseError := pathspec.ParseLockSelectors(repo, job.Options.Paths)
 	expanded, err := expandLockRequest(repo, job.Options.Paths, job.request)
 	isNamed := pathspec.MatchFiles(sliceutil.MapSlice(selectors, func(selector pathspec.Selector) string { return selector.Path }))
 	job.request.Paths = catchup.FollowHeads(expanded.Paths, job.Behind, isNamed)
@@ -184,7 +183,7 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	isFirstSync := job.carriedScope == ""
 	job.carriedScope = branch.Scope
 	err = l.applyCarry(ctx, local, plan, ownCommits)
-	if refusal.IsObstructed(err) && tip != l.repo.SharedBase {
+	if checkout.IsObstructed(err) && tip != l.repo.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
 		// Its further related files are on the branch's tip, which every submit lands on, so they need no choice.
 		partial, planError := l.PlanReplacingCarry(ctx, local, l.repo.SharedBase, paths, choice)
@@ -371,17 +370,17 @@ func integrateCarry(
 func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error, options commandline.LockOptions) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](err)
 	if !isBlocked || !blocked.CanBeCommitted() {
-		return refusal.ExplainError(err)
+		return checkout.ExplainError(err)
 	}
 	if len(blocked.DeletedPaths) < len(blocked.Paths) {
 		isUnmergeable, findError := snapshot.FindUnmergeable(ctx, repo, blocked.Paths)
 		if findError != nil || slices.ContainsFunc(blocked.Paths, func(path string) bool { return isUnmergeable[path] }) {
-			return refusal.ExplainError(err)
+			return checkout.ExplainError(err)
 		}
 		if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 			return err
 		}
-		stage, err := refusal.BuildStageCommand(repo, blocked.Paths)
+		stage, err := checkout.BuildStageCommand(repo, blocked.Paths)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,6 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
-	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
@@ -42,7 +41,7 @@ func reportDroppedCarries(repo *gitrepo.Repository, reporter notice.Reporter, lo
 			dropped = append(dropped, file)
 		}
 	}
-	notice.NotifyInfo(reporter, linksource.DescribeDropped(dropped))
+	notice.NotifyInfo(reporter, localcarry.DescribeDropped(dropped))
 	return nil
 }
 

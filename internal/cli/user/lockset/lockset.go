@@ -4,6 +4,7 @@ package lockset
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"causal.example/causal/api"
@@ -11,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -79,3 +81,10 @@ func HasUncommittedChange(l changeset.LocalFiles, lock api.Lock) bool {
 
 // CompareLocks orders locks by path.
 func CompareLocks(left, right api.Lock) int { return cmp.Compare(left.Path, right.Path) }
+
+// AddLockedChanges adds to files the uncommitted changes that locks cover.
+func AddLockedChanges(ctx context.Context, repo *gitrepo.Repository, files changeset.LocalFiles, locks []api.Lock) error {
+	changes, err := snapshot.ListChangesAt(ctx, repo, sliceutil.MapSlice(ExpandLocks(locks), GetLockPath))
+	files.AddChanges(changes)
+	return err
+}

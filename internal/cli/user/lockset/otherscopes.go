@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/localstate"
-	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/pathspec"
 )
 
 // OtherScopeLocks are the user's locks outside the current branch's scope, by scope and path.
@@ -19,7 +19,7 @@ type OtherScopeLocks []api.Lock
 // ListOtherScopeLocks returns the locks as of the last contact whose paths arguments select.
 func ListOtherScopeLocks(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, scope string, arguments []string) (OtherScopeLocks, error) {
 	ledger, ledgerError := store.ReadLedger()
-	filter, err := selection.ParseFilter(repo, arguments)
+	filter, err := pathspec.ParseFilter(repo, arguments)
 	locks := OtherScopeLocks{}
 	for _, lock := range ledger.Held {
 		if err == nil && lock.Scope != scope && IsUsersLock(server, &lock) && SelectsLock(repo, filter, lock.Path) {

@@ -7,7 +7,7 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/sliceutil"
 )
@@ -15,9 +15,9 @@ import (
 // GroupForeignHeads returns those of paths whose head another user has pushed to another branch.
 func GroupForeignHeads(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, paths []string,
-) (linksource.SourcePaths, error) {
+) (localcarry.SourcePaths, error) {
 	statuses, _, err := filestate.CheckFiles(ctx, server, reporter, api.Branch{Name: repo.Branch}, connection.GetBaseRevision(repo), sliceutil.MapSlice(paths, api.EncodePath))
-	sources := linksource.SourcePaths{}
+	sources := localcarry.SourcePaths{}
 	for index, status := range statuses {
 		if head := status.Head; head != nil && !head.IsBase && head.Branch != repo.Branch && head.Author != server.Credentials.GetAccountName() {
 			sources.Add(head.Author, head.Branch, paths[index])

@@ -34,7 +34,6 @@ import (
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
@@ -172,11 +171,11 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options merge.Op
 	if options.Squash && name == m.repo.Branch {
 		return job, advice.Refuse(refusal.CodeUsage, "--squash needs another branch than the current one.")
 	}
-	ours, err := selection.ParseUniqueSelectors(m.repo, options.Ours)
+	ours, err := pathspec.ParseUniqueSelectors(m.repo, options.Ours)
 	if err != nil {
 		return job, err
 	}
-	theirs, err := selection.ParseUniqueSelectors(m.repo, options.Theirs)
+	theirs, err := pathspec.ParseUniqueSelectors(m.repo, options.Theirs)
 	if err != nil {
 		return job, err
 	}
@@ -323,7 +322,7 @@ func (m *Merger) removeSquashedCarries(ctx context.Context, job *mergeJob) error
 	}
 	isNeeded := local.FindNeeded(func(key filekey.Key) bool { return isKept[key] })
 	remaining, err := local.Remove(ctx, isNeeded, mergeplan.NewResolver(ctx, m.repo, m.server, job.Scope))
-	if refusal.IsUnmerged(err) {
+	if checkout.IsUnmerged(err) {
 		return nil // The user's commits depend on the carry, which the submit explains.
 	}
 	if err == nil && remaining != local.Tip {
@@ -447,7 +446,7 @@ func (m *Merger) lockAbsentPaths(ctx context.Context, request api.LockRequest) (
 func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause error, command advice.Script) error {
 	blocked, isBlocked := errors.AsType[*checkout.BlockedError](cause)
 	if !isBlocked || !blocked.CanBeCommitted() {
-		return refusal.ExplainError(cause)
+		return checkout.ExplainError(cause)
 	}
 	if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 		return err
@@ -473,7 +472,7 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 		return err
 	}
 	paths := selected.ListPaths()
-	stage, err := refusal.BuildStageCommand(repo, paths)
+	stage, err := checkout.BuildStageCommand(repo, paths)
 	if err != nil {
 		return err
 	}

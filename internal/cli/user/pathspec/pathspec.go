@@ -11,8 +11,10 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -60,10 +62,11 @@ func (s Selector) IsSingleFile() bool { return s.Kind == KindAbsent || s.Kind ==
 // ParseSelectors resolves arguments that use either separator and any letter
 // case. A relative argument starts at the current directory, or at the root if
 // it matches more there, because the server's messages print paths that way.
-// A path that is neither in HEAD nor on disk is looked up in olderCommits, since
+// A path that is neither in HEAD nor on disk is looked up in the base revision and olderCommits, since
 // an unpushed commit may have moved or deleted it.
 func ParseSelectors(repo *gitrepo.Repository, arguments []string, olderCommits ...oid.ID) ([]Selector, error) {
 	selectors := make([]Selector, len(arguments))
+	olderCommits = append([]oid.ID{repo.BaseRevision}, olderCommits...)
 	for index, argument := range arguments {
 		candidates, err := listCandidates(repo, argument)
 		if err != nil {
@@ -107,7 +110,7 @@ func listCandidates(repo *gitrepo.Repository, argument string) ([]candidate, err
 		}
 		cleaned, err := filekey.CleanPath(reading.path)
 		if err != nil || argument == "" {
-			return nil, &PathError{Argument: argument}
+			return nil, advice.Refuse(refusal.CodeUsage, fmt.Sprintf("%.200q is not a path inside the working copy.", argument))
 		}
 		readings[index].path = cleaned
 	}
@@ -119,14 +122,6 @@ func listCandidates(repo *gitrepo.Repository, argument string) ([]candidate, err
 func isExplicitlyRelative(typed string) bool {
 	first, rest, _ := strings.Cut(typed, "/")
 	return first == ".." || (first == "." && !strings.HasPrefix(rest, "-"))
-}
-
-// PathError reports an argument that names nothing inside the working copy.
-type PathError struct{ Argument string }
-
-// Error names the argument.
-func (e *PathError) Error() string {
-	return fmt.Sprintf("%.200q is not a path inside the working copy", e.Argument)
 }
 
 // makeRelative converts an absolute path, which may lead to the root through a

@@ -11,16 +11,15 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
-	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/push"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -57,7 +56,7 @@ func (m *Manager) DropUnusedCarries(ctx context.Context, scope string, released 
 	}
 	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
 		err := m.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, nil)
-		if err != nil && !connection.IsOffline(err) && !refusal.IsUnmerged(err) {
+		if err != nil && !connection.IsOffline(err) && !checkout.IsUnmerged(err) {
 			return err
 		}
 	}
@@ -137,7 +136,7 @@ func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	if err != nil {
 		return err
 	}
-	notice.NotifyInfo(m.reporter, linksource.DescribeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] })))
+	notice.NotifyInfo(m.reporter, localcarry.DescribeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] })))
 	return m.UpdatePrivateBranch(ctx, local, remaining)
 }
 

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/localstate"
@@ -46,7 +47,6 @@ type Pusher struct {
 	store    *localstate.Store
 	reporter notice.Reporter
 
-	tracker  *branches.Tracker
 	detector *lostwork.Detector
 }
 
@@ -54,7 +54,6 @@ type Pusher struct {
 func NewPusher(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *Pusher {
 	return &Pusher{
 		repo: repo, server: server, store: store, reporter: reporter,
-		tracker:  branches.NewTracker(repo, server, reporter),
 		detector: lostwork.NewDetector(repo, server, store, reporter),
 	}
 }
@@ -107,7 +106,7 @@ func (p *Pusher) uploadToReplica(ctx context.Context, commit oid.ID) error {
 	p.server.FollowReplica()
 	defer p.server.FollowReplica()
 	if err == nil {
-		err = p.tracker.GetCache().Upload(ctx, uploaded, commit)
+		err = lfscache.New(p.repo, p.server).Upload(ctx, uploaded, commit)
 	}
 	if err != nil {
 		return cmp.Or(refuseReadOnlyUser(ctx, p.server), refuseFailedUpload(err))

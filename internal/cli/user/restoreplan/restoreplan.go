@@ -394,5 +394,5 @@ func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files [
 	if err != nil || len(blocked.Paths) == 0 {
 		return inventory, err
 	}
-	return inventory, refusal.ExplainError(&blocked)
+	return inventory, checkout.ExplainError(&blocked)
 }

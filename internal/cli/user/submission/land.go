@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -18,7 +19,6 @@ import (
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/push"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
 )
@@ -45,7 +45,7 @@ func (p *Planner) landCommit(
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
 	defer func() {
-		if err != nil && !refusal.IsObstructed(err) && (api.GetCode(err) == "" || client.IsRetryable(err)) {
+		if err != nil && !checkout.IsObstructed(err) && (api.GetCode(err) == "" || client.IsRetryable(err)) {
 			err = cmp.Or(unknownOutcome, err)
 		}
 		addRetryOptions(err, options)

@@ -15,13 +15,12 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -81,7 +80,7 @@ func PreviewLanding(
 func omitChosenEdits(
 	ctx context.Context, repo *gitrepo.Repository, store *localstate.Store, submitted Submission, options commandline.SubmitOptions, edits []*api.Refusal,
 ) (unchosen []*api.Refusal, _ error) {
-	selectors, err := selection.ParseSelectors(repo, options.Paths)
+	selectors, err := pathspec.ParseSelectors(repo, options.Paths)
 	if err != nil {
 		return nil, err
 	}
@@ -182,12 +181,12 @@ func refuseUnchosenEdits(repo *gitrepo.Repository, edits []*api.Refusal, options
 	if len(edits) == 0 {
 		return nil
 	}
-	sources := linksource.SourcePaths{}
+	sources := localcarry.SourcePaths{}
 	var paths []string
 	for _, edit := range edits {
 		edit.Path = api.DecodePath(edit.Path)
 		edit.Message, _, _ = strings.Cut(edit.Message, "\n")
-		sources.Add(edit.MissingLink.Author, edit.MissingLink.Branch, linksource.LabelDelete(edit.Path, edit.MissingLink.Content == ""))
+		sources.Add(edit.MissingLink.Author, edit.MissingLink.Branch, localcarry.LabelDelete(edit.Path, edit.MissingLink.Content == ""))
 		paths = append(paths, repo.GetRelativePath(edit.Path))
 	}
 	if !options.Land {

@@ -17,7 +17,6 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
-	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/locking"
@@ -28,7 +27,6 @@ import (
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -81,7 +79,7 @@ func PlanSubmission(ctx context.Context, repo *gitrepo.Repository, server *conne
 	if len(local.Files) == 0 {
 		return result, nil
 	}
-	selectors, err := selection.ParseSelectors(repo, options.Paths)
+	selectors, err := pathspec.ParseSelectors(repo, options.Paths)
 	if err != nil {
 		return result, err
 	}
@@ -181,11 +179,11 @@ func (u Submission) RefuseInseparableCarry() error {
 // RefuseUncommittedReplacements refuses to publish a carry that replaces the user's own edit, if the version
 // that follows the carry, such as a restore of that edit, is uncommitted.
 func RefuseUncommittedReplacements(ctx context.Context, repo *gitrepo.Repository, local localcarry.LocalCarries, options commandline.SubmitOptions) error {
-	selectors, err := selection.ParseSelectors(repo, options.Paths)
+	selectors, err := pathspec.ParseSelectors(repo, options.Paths)
 	if err != nil {
 		return err
 	}
-	selected, filter := changeset.LocalFiles{}, selection.NewFilter(selectors)
+	selected, filter := changeset.LocalFiles{}, pathspec.NewFilter(selectors)
 	for key, file := range local.Files {
 		isLanded := options.Land && filter.Match(file.Path)
 		if local.ReplacesEdit[key] && local.Changes[key].Change == changeset.ChangeUncommitted && !isLanded {
@@ -214,7 +212,7 @@ func (u Submission) listPublishedFiles() []carry.File {
 // BuildPushRequest leaves to the server only the report of work that came by a merge or a squash.
 func (u Submission) BuildPushRequest(options []string) gittransfer.PushRequest {
 	request := gittransfer.PushRequest{Commit: u.Commit, Options: options}
-	for _, source := range linksource.GroupCarriedFiles(u.listPublishedFiles()).ListSources() {
+	for _, source := range localcarry.GroupCarriedFiles(u.listPublishedFiles()).ListSources() {
 		prefix := api.FormatPublishedPrefix(source.Author, source.Branch)
 		request.ReportedPrefixes = append(request.ReportedPrefixes, prefix)
 	}
@@ -225,13 +223,13 @@ func (u Submission) BuildPushRequest(options []string) gittransfer.PushRequest {
 func (u Submission) DescribeCarries() []string {
 	published := u.listPublishedFiles()
 	dropped := u.Local.ListFiles(func(key filekey.Key) bool { return u.IsOmitted(key) && !u.isWithheld[key] })
-	return slices.Concat(linksource.GroupCarriedFiles(published).Describe("This submit also published work from other branches:"),
-		linksource.DescribeDropped(dropped))
+	return slices.Concat(localcarry.GroupCarriedFiles(published).Describe("This submit also published work from other branches:"),
+		localcarry.DescribeDropped(dropped))
 }
 
 // DescribeWithheld returns the notice of carried files that a submit does not publish.
 func DescribeWithheld(files []carry.File) []string {
-	lines := linksource.GroupCarriedFiles(files).Describe("Not published, because you have not submitted an edit of it:")
+	lines := localcarry.GroupCarriedFiles(files).Describe("Not published, because you have not submitted an edit of it:")
 	if len(lines) == 0 {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/localcarry"
@@ -24,7 +25,7 @@ func (p *Planner) planPlainSubmission(ctx context.Context, scope string) (Submis
 		return Submission{}, err
 	}
 	submitted, err := PlanSubmission(ctx, p.repo, p.server, local, commandline.SubmitOptions{})
-	if refusal.IsObstructed(err) {
+	if checkout.IsObstructed(err) {
 		submitted.Commit, submitted.isInseparable, err = local.Tip, true, nil
 	}
 	return submitted, err

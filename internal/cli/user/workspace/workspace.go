@@ -79,7 +79,7 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 		reporter.Notify(notice.New(notice.KindInfo, path, explain.FormatName(path)+" is a placeholder. "+cause.Error()))
 	}
 	repo.DownloadLFS = func(ctx context.Context, bases map[lfspointer.Pointer]lfspointer.Pointer) error {
-		return lfscache.Cache{WorkingCopy: repo, Server: server.Client}.GetTransfers().DownloadAll(ctx, lfstransfer.ListRequests(bases))
+		return lfscache.New(repo, server).GetTransfers().DownloadAll(ctx, lfstransfer.ListRequests(bases))
 	}
 	repo.ListHeldPaths = func() ([]string, error) {
 		held, err := lockset.ReadHeldLocks(repo, server, clone.Store)

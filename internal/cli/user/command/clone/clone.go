@@ -16,9 +16,9 @@ import (
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/cli/user/prefetch"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workspace"
@@ -119,7 +119,7 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 		return result, err
 	}
 	clonesetup.RecordIndex(ctx, clone.Repo, clone.Reporter)
-	prefetch.DownloadContents(ctx, clone.Repo, clone.Server, clone.Reporter, nil)
+	lfscache.DownloadContents(ctx, clone.Repo, clone.Server, clone.Reporter, nil)
 	return result, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
@@ -18,8 +17,6 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/output"
 	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/cli/user/prefetch"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/workspace"
 )
@@ -39,7 +36,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 		if err != nil || !includesHistory {
 			return result, err
 		}
-		selectors, err := selection.ParseSelectors(clone.Repo, directories)
+		selectors, err := pathspec.ParseSelectors(clone.Repo, directories)
 		if err != nil {
 			return result, err
 		}
@@ -73,10 +70,10 @@ func Download(
 	if _, err := lockledger.NewReconciler(repo, server, store, reporter).Connect(ctx); err != nil {
 		return lfscache.DownloadResult{}, err
 	}
-	if err := prefetch.AddDirectories(ctx, repo, arguments); err != nil {
+	if err := lfscache.AddDirectories(ctx, repo, arguments); err != nil {
 		return lfscache.DownloadResult{}, err
 	}
-	result, err := branches.NewTracker(repo, server, reporter).GetCache().Download(ctx)
+	result, err := lfscache.New(repo, server).Download(ctx)
 	if err == nil && result.PlaceholderCount > 0 {
 		err = api.Refusef(api.CodeMissingObject, "Placeholders whose content the server lacks: %d. Tell an admin. Placeholders replaced: %d.",
 			result.PlaceholderCount, len(result.ReplacedPaths))

@@ -8,10 +8,10 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -114,7 +114,7 @@ func UploadBeforePush(ctx context.Context, updates string, reporter notice.Repor
 	}
 	clone.Server.UseReplica(replicaURL)
 	clone.Server.PreferReplica(replicaURL)
-	return branches.NewTracker(clone.Repo, clone.Server, clone.Reporter).GetCache().Upload(ctx, nil, tips...)
+	return lfscache.New(clone.Repo, clone.Server).Upload(ctx, nil, tips...)
 }
 
 func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string, credentials remote.Credentials) (string, error) {

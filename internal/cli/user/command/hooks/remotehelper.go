@@ -13,10 +13,10 @@ import (
 	"causal.example/causal/internal/cli/user/clonesetup"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/notice"
-	"causal.example/causal/internal/cli/user/prefetch"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/remote"
@@ -63,7 +63,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 		_ = fetchOrigin.RedirectLFS(ctx, remoteName, replicaURL)
 	}
 	updateOwnHelper(ctx, origin, hasMajority)
-	prefetch.UpdatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
+	lfscache.UpdatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
 	// runInClone skips a bare repository, which has no checkout and must still fetch, and any remote but the clone's own.
 	runInClone := func(run func(*workspace.Workspace) error) error {
 		clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
@@ -73,7 +73,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 		clone.Server.UseReplica(replicaURL)
 		return run(clone)
 	}
-	action, isPartial := os.Getenv(prefetch.ActionVariable), config.Get("remote."+remoteName+".promisor") == "true"
+	action, isPartial := os.Getenv(lfscache.ActionVariable), config.Get("remote."+remoteName+".promisor") == "true"
 	if hasMajority {
 		kept, _ := history.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || lockledger.IsEpochNew(config, origin.GetEpoch()) {
@@ -81,7 +81,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 		}
 		if err == nil && isPartial && action != "" {
 			err = runInClone(func(clone *workspace.Workspace) error {
-				return prefetch.RequirePulledContents(ctx, clone.Repo, clone.Server, action, nil)
+				return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, action, nil)
 			})
 		}
 		if err != nil {
@@ -97,11 +97,11 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 	if err == nil && len(result.FetchedTips) > 0 && isPartial {
 		// Git has transferred the commits, and may not have updated its refs.
 		err = runInClone(func(clone *workspace.Workspace) error {
-			prefetch.DownloadContents(ctx, clone.Repo, clone.Server, reporter, result.FetchedTips)
+			lfscache.DownloadContents(ctx, clone.Repo, clone.Server, reporter, result.FetchedTips)
 			if !hasMajority {
 				return nil
 			}
-			return prefetch.RequirePulledContents(ctx, clone.Repo, clone.Server, action, result.FetchedTips)
+			return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, action, result.FetchedTips)
 		})
 	}
 	if isReplica || (isSameRepository && hasMajority) {

@@ -20,7 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
-	"causal.example/causal/internal/cli/user/selection"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/timing"
 )
@@ -57,7 +57,7 @@ type Options struct {
 
 // ListLocks refreshes the view if it can, and returns its live locks.
 func (l *lister) ListLocks(ctx context.Context, options Options) (lockledger.LocksResult, error) {
-	matcher, err := selection.ParseFilter(l.repo, options.Paths)
+	matcher, err := pathspec.ParseFilter(l.repo, options.Paths)
 	if err != nil {
 		return lockledger.LocksResult{}, err
 	}
@@ -122,7 +122,7 @@ func (l *lister) WatchLocks(ctx context.Context, options Options, report func(lo
 
 // followFeed returns when the stream ends or the view must be listed again.
 func (l *lister) followFeed(ctx context.Context, view lockledger.LocksResult, options Options, report func(lockledger.WatchEvent) error) error {
-	matcher, err := selection.ParseFilter(l.repo, options.Paths)
+	matcher, err := pathspec.ParseFilter(l.repo, options.Paths)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,6 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -38,7 +37,7 @@ type ChainResult struct {
 const MaxEarlierCommits = 20
 
 func parseFile(repo *gitrepo.Repository, argument string) (string, error) {
-	selectors, err := selection.ParseSelectors(repo, []string{argument})
+	selectors, err := pathspec.ParseSelectors(repo, []string{argument})
 	if err != nil {
 		return "", err
 	}

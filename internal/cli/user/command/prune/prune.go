@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/advice"
-	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
@@ -68,5 +67,5 @@ func Prune(
 			"Nothing was deleted: this clone has pushed commits that a majority of the replicas lacks.",
 			advice.NewRemedy("See which", advice.Run("git causal status")))
 	}
-	return branches.NewTracker(repo, server, reporter).GetCache().Prune(ctx)
+	return lfscache.New(repo, server).Prune(ctx)
 }

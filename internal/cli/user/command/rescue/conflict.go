@@ -15,11 +15,11 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/mergeplan"
+	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/positions"
-	"causal.example/causal/internal/cli/user/rebasecheck"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/restoreplan"
 	"causal.example/causal/internal/cli/user/rewrite"
@@ -61,7 +61,7 @@ func (r *rescuer) rescueInPlace(
 	// Saving an edit that an abort would overwrite decides nothing, because its conflict stays in the index.
 	isUndecided, isEdited := pathspec.MatchFiles(plan.UndecidedPaths), pathspec.MatchFiles(editedPaths)
 	isChoice := !r.repo.GetMergeHead().IsZero() && slices.ContainsFunc(paths, isUndecided)
-	rebaseRefusal, err := rebasecheck.FindRebaseRefusal(ctx, r.repo, r.store)
+	rebaseRefusal, err := merging.FindRebaseRefusal(ctx, r.repo, r.store)
 	if err != nil {
 		return err
 	}

@@ -26,15 +26,13 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lostwork"
+	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/merge"
 	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/push"
-	"causal.example/causal/internal/cli/user/rebasecheck"
-	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -118,7 +116,7 @@ func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error
 	if err != nil {
 		return result, err
 	}
-	selectors, err := selection.ParseUniqueSelectors(r.repo, arguments)
+	selectors, err := pathspec.ParseUniqueSelectors(r.repo, arguments)
 	if err != nil {
 		return result, err
 	}
@@ -129,13 +127,13 @@ func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error
 	switch selected.ChooseMethod(!isInPlace, notOnBranch == nil) {
 	case rescue.MethodNone:
 	case rescue.MethodRewrite:
-		err = r.rescueByRewriting(ctx, branch, selected, selection.NewFilter(selectors), &result)
+		err = r.rescueByRewriting(ctx, branch, selected, pathspec.NewFilter(selectors), &result)
 	case rescue.MethodInPlace:
 		err = r.rescueInPlace(ctx, branch, selected.Uncommitted, &result)
 	case rescue.MethodAfterOperation:
 		err = notOnBranch
 	case rescue.MethodAfterResolution:
-		err = refusal.ExplainError(checkout.RefuseUnmergedPaths(ctx, r.repo, slices.Sorted(maps.Keys(unmerged))))
+		err = checkout.ExplainError(checkout.RefuseUnmergedPaths(ctx, r.repo, slices.Sorted(maps.Keys(unmerged))))
 	}
 	if err != nil || len(result.Files) == 0 {
 		return result, err
@@ -206,7 +204,7 @@ func (r *rescuer) selectRescued(ctx context.Context, branch api.Branch, selector
 		}
 	}
 	clone.EditedConflicts, err = branches.ListEditsInConflicts(ctx, r.repo)
-	return rescue.Select(clone, namedPaths, selection.NewFilter(selectors).Match), err
+	return rescue.Select(clone, namedPaths, pathspec.NewFilter(selectors).Match), err
 }
 
 // commitRescuedFiles returns the uncommitted versions of rescued, and a copy of HEAD with them on top. It moves no
@@ -245,7 +243,7 @@ func (r *rescuer) rescueByRewriting(
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, merge.RefuseConflicts(rebuilt.StalePaths, rebuilt.UndecidedPaths, merge.Options{}, advice.Run("git causal merge")))
 	}
-	if err := rebasecheck.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selected.Uncommitted); err != nil {
+	if err := merging.RefuseRescueOfRewrittenBranch(ctx, r.repo, r.server, r.store, r.reporter, rescued, selected.Uncommitted); err != nil {
 		return err
 	}
 	if rebuilt.Tip, err = planner.restorePushedVersions(ctx, rebuilt.Tip); err != nil {
@@ -342,7 +340,7 @@ func (r *rescuer) addRecreatedFiles(ctx context.Context, rescued, dropped change
 // moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
 func (r *rescuer) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch, saved snapshot.Inventory) error {
 	err := r.tracker.MoveBranchDiscarding(ctx, cmp.Or(rebuilt.integrated, rebuilt.Tip), saved)
-	if refusal.IsObstructed(err) && !rebuilt.integrated.IsZero() {
+	if checkout.IsObstructed(err) && !rebuilt.integrated.IsZero() {
 		notice.NotifyInfo(r.reporter, "The branch has newer changes to other files that you changed, so it was not pulled.")
 		err = r.tracker.MoveBranchDiscarding(ctx, rebuilt.Tip, saved)
 	}

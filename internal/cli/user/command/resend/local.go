@@ -156,7 +156,7 @@ func (r *resender) omitFromFollower(
 	if err == nil {
 		err = r.moveLocalBranch(ctx, follower, oldTip, newTip)
 	}
-	if !refusal.IsObstructed(err) {
+	if !checkout.IsObstructed(err) {
 		return err
 	}
 	remedy := advice.NewRemedy("Set those changes aside, and repeat the command",

@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
@@ -248,7 +249,7 @@ func (s *sender) listAbsentContents(ctx context.Context, commit oid.ID) ([]strin
 	if err == nil && len(absent) == 0 {
 		var files []lfsfiles.PointerFile
 		if files, err = lfsfiles.ListIntroducedPointerFiles(ctx, s.repo, commit); err == nil {
-			absent, err = s.tracker.GetCache().SelectLostVersions(ctx, files, true)
+			absent, err = lfscache.New(s.repo, s.server).SelectLostVersions(ctx, files, true)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file trees.File) string { return file.Path })))), err

@@ -23,7 +23,6 @@ import (
 	"causal.example/causal/internal/cli/user/plan/restore"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/restoreplan"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -33,10 +32,8 @@ import (
 
 // restorer commits earlier versions again.
 type restorer struct {
-	repo     *gitrepo.Repository
-	server   *connection.Connection
-	store    *localstate.Store
-	reporter notice.Reporter
+	repo   *gitrepo.Repository
+	server *connection.Connection
 
 	locker     *locking.Locker
 	reconciler *lockledger.Reconciler
@@ -45,7 +42,7 @@ type restorer struct {
 
 func newRestorer(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *restorer {
 	return &restorer{
-		repo: repo, server: server, store: store, reporter: reporter,
+		repo: repo, server: server,
 		locker:     locking.NewLocker(repo, server, store, reporter),
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 		sources:    restoreplan.NewSources(repo, server, reporter),
@@ -181,7 +178,7 @@ func resolveRestoredRevision(ctx context.Context, repo *gitrepo.Repository, serv
 
 // parseRestoredPaths replaces the sidecar of a file with that file.
 func parseRestoredPaths(repo *gitrepo.Repository, arguments []string, revision oid.ID) ([]string, error) {
-	selectors, err := selection.ParseUniqueSelectors(repo, arguments, revision)
+	selectors, err := pathspec.ParseUniqueSelectors(repo, arguments, revision)
 	if err != nil {
 		return nil, err
 	}

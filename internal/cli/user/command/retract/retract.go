@@ -18,10 +18,10 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/retract"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -58,7 +58,7 @@ func (r *retractor) Retract(ctx context.Context, options retract.Options) (Resul
 		Voided: []api.VoidedEdits{}, Kept: []api.KeptEdits{}, IsDryRun: options.IsDryRun,
 		Freshness: filestate.NewFreshness(time.Now(), false),
 	}
-	selectors, err := selection.ParseUniqueSelectors(r.repo, options.Paths)
+	selectors, err := pathspec.ParseUniqueSelectors(r.repo, options.Paths)
 	if err != nil {
 		return result, err
 	}

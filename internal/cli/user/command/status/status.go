@@ -20,15 +20,14 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/guard"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/mergeplan"
+	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/cli/user/prefetch"
-	"causal.example/causal/internal/cli/user/rebasecheck"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/filekey"
@@ -41,7 +40,6 @@ type inspector struct {
 	store    *localstate.Store
 	reporter notice.Reporter
 
-	tracker    *branches.Tracker
 	checker    *filestate.Checker
 	reconciler *lockledger.Reconciler
 	planner    *submission.Planner
@@ -50,7 +48,6 @@ type inspector struct {
 func newInspector(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *inspector {
 	return &inspector{
 		repo: repo, server: server, store: store, reporter: reporter,
-		tracker:    branches.NewTracker(repo, server, reporter),
 		checker:    filestate.NewChecker(repo, server, store, reporter),
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 		planner:    submission.NewPlanner(repo, server, store, reporter),
@@ -170,7 +167,7 @@ func (i *inspector) correctReports(ctx context.Context, result *Result, changes 
 			if len(arguments) > 0 {
 				return nil
 			}
-			return prefetch.ReportPlaceholders(ctx, i.repo, i.reporter)
+			return lfscache.ReportPlaceholders(ctx, i.repo, i.reporter)
 		},
 		func() error { return i.markLostContents(ctx, *result) },
 		func() error { return i.adviseDuringOperation(ctx, *result, changes) },
@@ -206,7 +203,7 @@ func (i *inspector) adviseDuringOperation(ctx context.Context, result Result, ch
 	if err != nil {
 		return err
 	}
-	_, rebaseRemedy, err := rebasecheck.FindRebaseRemedy(ctx, i.repo, i.store)
+	_, rebaseRemedy, err := merging.FindRebaseRemedy(ctx, i.repo, i.store)
 	if err != nil {
 		return err
 	}
@@ -259,7 +256,7 @@ func selectFiles(
 	if len(arguments) == 0 {
 		return files, nil
 	}
-	selectors, err := selection.ParseLockSelectors(repo, arguments)
+	selectors, err := pathspec.ParseLockSelectors(repo, arguments)
 	for _, selector := range selectors {
 		if selector.IsSingleFile() {
 			files.Add(selector.Path)
@@ -288,7 +285,7 @@ func (i *inspector) markLostContents(ctx context.Context, result Result) error {
 	if !slices.ContainsFunc(result.Files, func(file filestate.FileReport) bool { return file.Change != changeset.ChangeNone }) {
 		return nil
 	}
-	isLost, err := i.tracker.GetCache().ListLostPaths(ctx, i.repo.BaseRevision, !result.IsOffline)
+	isLost, err := lfscache.New(i.repo, i.server).ListLostPaths(ctx, i.repo.BaseRevision, !result.IsOffline)
 	for index := range result.Files {
 		// The server has a carried version, even if it cannot be asked.
 		if file := &result.Files[index]; isLost[file.Path] && file.State != filestate.StateCarried {

@@ -10,7 +10,6 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/pathspec"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -53,7 +52,7 @@ func (i *inspector) listTakenFiles(ctx context.Context, status Result, changes [
 	local.Changes = changeset.LocalFiles{}
 	local.Changes.AddChanges(changes)
 	isPublished := local.FindNeeded(local.HasEdit)
-	filter, err := selection.ParseFilter(i.repo, arguments)
+	filter, err := pathspec.ParseFilter(i.repo, arguments)
 	taken := []filestate.TakenFile{}
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {
 		if file.Revision != "" && !file.IsOnBranch && !local.IsOverwritten[file.GetKey()] && filter.Match(file.Path) {

@@ -23,7 +23,6 @@ import (
 	submitplan "causal.example/causal/internal/cli/user/plan/submit"
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/oid"
@@ -50,7 +49,7 @@ func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOp
 	if err := privatebranch.UndoSoftResetOfCarry(ctx, s.repo); err != nil {
 		return plan, err
 	}
-	selectors, err := selection.ParseSelectors(s.repo, options.Paths)
+	selectors, err := pathspec.ParseSelectors(s.repo, options.Paths)
 	if err == nil {
 		err = refuseUnmatched(ctx, s.repo, options.Paths, selectors)
 	}
@@ -92,7 +91,7 @@ func (s *submitter) selectChanges(
 	if err := guard.RefuseUnchosenChanges(ctx, s.repo, options, plan.changes, selectors); err != nil {
 		return plan, err
 	}
-	filter, isOtherSpelling := selection.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
+	filter, isOtherSpelling := pathspec.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
 	plan.isSelected, err = filestate.SelectDirectorySidecars(s.repo, plan.changes, func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) })
 	return plan, err
 }
@@ -102,7 +101,7 @@ func (s *submitter) applyCommit(ctx context.Context, plan commitPlan, message st
 		return err
 	}
 	startUpload := func(files []trees.File) { s.pusher.StartEarlyUpload(ctx, files) }
-	return refusal.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected, startUpload))
+	return checkout.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected, startUpload))
 }
 
 // storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
@@ -76,9 +77,9 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 // explainConflict tells conflicts in unmergeable files, which need a rescue,
 // from those in text files.
 func (s *submitter) explainConflict(ctx context.Context, submitted submission.Submission, err error) error {
-	if !refusal.IsObstructed(err) {
+	if !checkout.IsObstructed(err) {
 		return err
 	}
 	reports, checkError := s.checkSubmission(ctx, submitted)
-	return cmp.Or(checkError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed."), refusal.ExplainError(err))
+	return cmp.Or(checkError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed."), checkout.ExplainError(err))
 }

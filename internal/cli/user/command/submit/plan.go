@@ -10,12 +10,14 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/lockledger"
+	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/notice"
 	submitplan "causal.example/causal/internal/cli/user/plan/submit"
@@ -124,7 +126,7 @@ func (s *submitter) readLocalWork(ctx context.Context, branch api.Branch, locks 
 	case len(local.Files) > 0:
 		return local, local.Changes.AddUncommitted(ctx, s.repo)
 	}
-	return local, addLockedChanges(ctx, s.repo, local.Changes, locks)
+	return local, lockset.AddLockedChanges(ctx, s.repo, local.Changes, locks)
 }
 
 // findUnsubmittedWork plans the submission of the commits after SharedBase, and sets s.repo.BaseRevision to that.
@@ -141,7 +143,7 @@ func (s *submitter) findUnsubmittedWork(
 		return submission.Submission{}, err
 	}
 	submitted, err := submission.PlanSubmission(ctx, s.repo, s.server, local, options)
-	if refusal.IsObstructed(err) {
+	if checkout.IsObstructed(err) {
 		return submitted, submitted.RefuseInseparableCarry()
 	}
 	return submitted, explainOfflineSubmit(err, options)

@@ -19,7 +19,6 @@ import (
 	submitplan "causal.example/causal/internal/cli/user/plan/submit"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/sliceutil"
-	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -65,13 +64,6 @@ func (s *submitter) planRelease(
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
 }
 
-// addLockedChanges adds to files the uncommitted changes that locks cover.
-func addLockedChanges(ctx context.Context, repo *gitrepo.Repository, files changeset.LocalFiles, locks []api.Lock) error {
-	changes, err := snapshot.ListChangesAt(ctx, repo, sliceutil.MapSlice(lockset.ExpandLocks(locks), lockset.GetLockPath))
-	files.AddChanges(changes)
-	return err
-}
-
 // keepEditedLocks removes from plan the locks of the files that were saved, stashed or committed
 // during a transfer. plannedHead is the commit that the command has last seen as HEAD.
 func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releasePlan, plannedHead oid.ID) error {
@@ -79,7 +71,7 @@ func keepEditedLocks(ctx context.Context, repo *gitrepo.Repository, plan *releas
 		return nil
 	}
 	edited := changeset.LocalFiles{}
-	if err := addLockedChanges(ctx, repo, edited, plan.Locks); err != nil {
+	if err := lockset.AddLockedChanges(ctx, repo, edited, plan.Locks); err != nil {
 		return err
 	}
 	stashed, err := filestate.FindStashedEdits(ctx, repo, plan.Locks)
@@ -196,7 +188,7 @@ func (s *submitter) relockSavedFiles(ctx context.Context, plan releasePlan, resu
 		return nil
 	}
 	edited := changeset.LocalFiles{}
-	if err := addLockedChanges(ctx, s.repo, edited, saved); err != nil {
+	if err := lockset.AddLockedChanges(ctx, s.repo, edited, saved); err != nil {
 		return err
 	}
 	for _, released := range saved {

@@ -185,7 +185,7 @@ func (s *submitter) followSubmit(
 		background.Go(func() { _ = privatebranch.DropPrivateBranch(ctx, s.repo, s.server) }) // After a failure, a later command repeats it.
 	}
 	err = s.tracker.MoveBranchOnto(ctx, target, revision)
-	if refusal.IsObstructed(err) && submitted.Commit != s.repo.Head && submitted.Commit != revision {
+	if checkout.IsObstructed(err) && submitted.Commit != s.repo.Head && submitted.Commit != revision {
 		// The submit has landed a copy without the withheld carries. A later submit would refuse the originals.
 		if copied, _, err := s.planner.CarryWithheldFiles(ctx, submitted, submitted.Commit); err == nil {
 			_ = s.tracker.MoveBranchOnto(ctx, copied, submitted.Commit) // The first error is reported below.
@@ -195,7 +195,7 @@ func (s *submitter) followSubmit(
 		// The locks are held already, and the next sync pushes the carry again if this fails.
 		_ = s.manager.PushPrivateBranch(ctx, submitted.Local.Branch.Scope, target, revision)
 	}
-	if refusal.IsUnmerged(err) {
+	if checkout.IsUnmerged(err) {
 		notice.NotifyInfo(s.reporter, "The working copy was not updated, because it has unresolved conflicts.")
 		return nil
 	}

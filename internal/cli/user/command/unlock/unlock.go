@@ -19,9 +19,9 @@ import (
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/release"
 	"causal.example/causal/internal/cli/user/privatebranch"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -71,7 +71,7 @@ type Result struct {
 // Unlock releases locks in the current branch's scope, or queues that offline. Usually it takes two round trips.
 func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) {
 	result := Result{Released: []api.Lock{}, Queued: []api.Lock{}}
-	selectors, err := selection.ParseUniqueSelectors(u.repo, options.Paths)
+	selectors, err := pathspec.ParseUniqueSelectors(u.repo, options.Paths)
 	if err != nil {
 		return result, err
 	}
@@ -111,7 +111,7 @@ func (u *unlocker) Unlock(ctx context.Context, options Options) (Result, error) 
 
 // readSnapshot reads the user's locks from the server, or else from the ledger. It sets result.Freshness and result.OtherScopeLocks.
 func (u *unlocker) readSnapshot(ctx context.Context, request release.Request, arguments []string, result *Result) (release.Snapshot, error) {
-	matcher := selection.NewFilter(request.Selectors)
+	matcher := pathspec.NewFilter(request.Selectors)
 	state := release.Snapshot{
 		Held: map[filekey.Key]api.Lock{}, WorkingCopy: u.server.Remote.WorkingCopy,
 		IsSelected: func(lockPath string) bool { return lockset.SelectsLock(u.repo, matcher, lockPath) },

@@ -11,7 +11,6 @@ import (
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/commandline"
-	"causal.example/causal/internal/cli/user/linksource"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -39,7 +38,7 @@ func TestConfirm(t *testing.T) {
 	replacing.ReplacesUnknown, abandoned.IsBranchDeleted = true, true
 	duplicating, undecided, large := newPlan(requested(edit)), newPlan(requested(edit)), newPlan()
 	duplicating.Conflicts, undecided.UndecidedFiles = [][]string{{harbor, docks}}, []RelatedFile{{docks, requested(edit)}}
-	for number := range linksource.MaxUnconfirmedFiles + 2 {
+	for number := range localcarry.MaxUnconfirmedFiles + 2 {
 		large.Files = append(large.Files, requested(newEdit(fmt.Sprint(number, harbor))))
 	}
 	take := commandline.LockOptions{Take: true}

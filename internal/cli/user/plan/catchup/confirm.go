@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -192,7 +192,7 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 			return describeDelete(file.Link.Path, &file.Link), &file.Link
 		}
 	}
-	if len(files)-1 > linksource.MaxUnconfirmedFiles {
+	if len(files)-1 > localcarry.MaxUnconfirmedFiles {
 		return fmt.Sprintf("Taking the latest edits would change %d files.", len(files)), &files[0].Link
 	}
 	return "", nil

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/commandline"
-	"causal.example/causal/internal/cli/user/linksource"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -19,8 +19,8 @@ import (
 )
 
 // groupPlannedFiles returns all of files, and the requested ones that a retract can void.
-func groupPlannedFiles(files []api.CarriedFile) (all, retractable linksource.SourcePaths) {
-	all, retractable = linksource.SourcePaths{}, linksource.SourcePaths{}
+func groupPlannedFiles(files []api.CarriedFile) (all, retractable localcarry.SourcePaths) {
+	all, retractable = localcarry.SourcePaths{}, localcarry.SourcePaths{}
 	for _, file := range files {
 		all.Add(file.Link.Author, file.Link.Branch, file.Link.Path)
 		if file.IsUnlanded && file.Reason == api.CarryRequested {

@@ -10,7 +10,6 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/release"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -42,7 +41,7 @@ func buildInput(arguments string) (release.Request, release.Snapshot) {
 	for path, workingCopy := range map[string]string{harbor: "desktop", docks: "laptop", tree: ""} {
 		snapshot.Held[filekey.FromPath(path)] = api.Lock{ID: path, Path: path, WorkingCopy: api.WorkingCopy{ID: workingCopy}}
 	}
-	matcher := selection.NewFilter(request.Selectors)
+	matcher := pathspec.NewFilter(request.Selectors)
 	snapshot.IsSelected = func(lockPath string) bool { return matcher.Match(lockPath) || matcher.IsNamed(lockPath+".meta") }
 	return request, snapshot
 }

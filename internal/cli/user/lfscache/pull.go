@@ -1,4 +1,4 @@
-package prefetch
+package lfscache
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -48,7 +47,7 @@ func RequirePulledContents(
 		tip, _ = repo.ResolveCommit(ctx, repo.GetTrackingRef(name)) // Git reports an unreadable ref.
 	}
 	repo.Git = repo.Git.WithEnvironment(ActionVariable + "=") // A fetch of this process must not repeat the check.
-	cache := lfscache.Cache{WorkingCopy: repo, Server: server.Client}
+	cache := New(repo, server)
 	if tip.IsZero() || cache.DownloadIncoming(ctx, tip) == nil {
 		return nil
 	}

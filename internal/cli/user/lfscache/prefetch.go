@@ -1,5 +1,4 @@
-// Package prefetch downloads the LFS contents that the next checkout or carry will need.
-package prefetch
+package lfscache
 
 import (
 	"context"
@@ -15,7 +14,6 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
-	"causal.example/causal/internal/cli/user/selection"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -27,7 +25,7 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 	if repo.GetOperationInProgress() != "" || checkout.IsCheckoutUnfinished(ctx, repo) {
 		return branches.RequireBranch(ctx, repo, advice.Run("git causal download", arguments...))
 	}
-	selectors, err := selection.ParseSelectors(repo, arguments)
+	selectors, err := pathspec.ParseSelectors(repo, arguments)
 	if err != nil {
 		return err
 	}
@@ -38,15 +36,15 @@ func AddDirectories(ctx context.Context, repo *gitrepo.Repository, arguments []s
 		}
 		directories = append(directories, selector.Path)
 	}
-	return refusal.ExplainError(checkout.ExtendCone(ctx, repo, directories))
+	return checkout.ExplainError(checkout.ExtendCone(ctx, repo, directories))
 }
 
-// DownloadContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
+// DownloadContents is Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
 func DownloadContents(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, fetchedTips map[string]oid.ID) {
 	if !gittransfer.IsBlobless(repo) || repo.Head.IsZero() || checkout.IsCheckoutUnfinished(ctx, repo) {
 		return
 	}
-	_, err := branches.NewTracker(repo, server, reporter).GetCache().Prefetch(ctx, fetchedTips)
+	_, err := New(repo, server).Prefetch(ctx, fetchedTips)
 	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
 		notice.NotifyInfo(reporter, "The files of other branches were not downloaded: "+err.Error(),
 			advice.NewRemedy("Before you work offline, run", advice.Run("git causal download")))

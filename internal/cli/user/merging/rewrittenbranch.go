@@ -1,5 +1,4 @@
-// Package rebasecheck finds out whether a merge or a rescue can replace an unfinished rebase.
-package rebasecheck
+package merging
 
 import (
 	"cmp"
@@ -19,7 +18,6 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
-	"causal.example/causal/internal/cli/user/merging"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/merge"
@@ -81,7 +79,7 @@ func RefuseRescueOfRewrittenBranch(
 	if err != nil || pushed.IsZero() {
 		return err
 	}
-	merger := merging.NewMerger(repo, server, store, reporter)
+	merger := NewMerger(repo, server, store, reporter)
 	job, err := merger.PrepareMerge(ctx, repo.Branch, merge.Options{})
 	if err != nil || job.Theirs.IsZero() {
 		return err

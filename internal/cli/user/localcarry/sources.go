@@ -1,5 +1,4 @@
-// Package linksource groups paths by the author and branch of their links, for messages.
-package linksource
+package localcarry
 
 import (
 	"cmp"
