@@ -13,3 +13,4 @@
 **Wrong guess.** `bpy.data.is_dirty` is cleared by the event loop, not by a save. In background mode it stays set, and is even stored in the file, so the test saves its first edit without it.
 
 **Tests.** `TestTwoOfficesShareABlendFileThroughTheAddOn` runs `editors/blender/scenario.py` in background mode, which draws nothing and runs no timer.
+A scripted run of Blender 3.4 under Xvfb found what that test cannot: the top bar was never redrawn, and an alert was drawn before the status that it shows. That run is not repeated in CI.

@@ -8,7 +8,7 @@ that it left writable. A checkout predicts the rule and sets the mode before it 
 
 | Change | The index | Reason |
 |---|---|---|
-| To writable, at a lock | Untouched | A save follows at once, and a stale entry can hide nothing. `lock` needs no index |
+| To writable, at a lock | Untouched | A save follows at once, and a stale entry can hide nothing. `lock` needs no index. The one printed `git reset --keep` follows a refresh |
 | To read-only | Refreshed after the file is hashed again | `git reset --keep` and `git merge --abort` refuse a stale entry, and libgit2 would list an LFS file as edited |
 
 | Rejected | Why |

@@ -29,7 +29,8 @@ type CopyRepair struct {
 }
 
 func (repair CopyRepair) formatCommand() string {
-	commands, mergedRevisions := []string{"git fetch origin"}, repair.AcceptedRevisions
+	// Unlike a merge, the reset refuses a file whose stat data differs from the index, as after a lock has made it writable.
+	commands, mergedRevisions := []string{"git fetch origin", "git update-index -q --refresh"}, repair.AcceptedRevisions
 	if repair.Branch != "" {
 		commands[0] += " " + QuotePaths(repair.Branch)
 		commands = append(commands, "git reset --keep "+QuotePaths("origin/"+repair.Branch))
