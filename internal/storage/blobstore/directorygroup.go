@@ -15,7 +15,7 @@ import (
 // maxSyncBatchSize bounds the open files of a PutGroup, and the writes that another sync can have to wait for.
 const maxSyncBatchSize = 32
 
-// PutGroup implements Store. It uses one goroutine, because concurrent creates and renames
+// PutGroup implements Store. It creates and renames in one goroutine, because concurrent creates and renames
 // spin on the kernel's directory locks (journal/small-lfs-objects.md).
 func (d *Directory) PutGroup(ctx context.Context, namespace string, contents [][]byte) error {
 	if err := checkNamespaces(namespace); err != nil {

@@ -46,17 +46,18 @@ func SyncPathsConcurrently(paths ...string) error {
 }
 
 // SyncFiles makes the content of new files durable. All their writes start before the first sync,
-// so that one commit of the file system's journal covers them.
+// so that one commit of the file system's journal covers them, and concurrent syncs share the device's flushes.
 func SyncFiles(files []*os.File) error {
+	const maxSyncCount = 16
 	for _, file := range files {
 		startWriteback(file)
 	}
+	var syncs errgroup.Group
+	syncs.SetLimit(maxSyncCount)
 	for _, file := range files {
-		if err := syncFile(file); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return syncFile(file) })
 	}
-	return nil
+	return syncs.Wait()
 }
 
 // CreateDirectory is os.MkdirAll, and makes the directories that it creates durable.
