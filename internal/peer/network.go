@@ -161,16 +161,21 @@ func (n *Network) RaftListener() net.Listener { return n.raftListener }
 // DialRaft opens a Raft stream and verifies that the remote end is address.Name.
 // The caller owns the connection.
 func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, error) {
-	return n.dialRaft(ctx, address, wan.Urgent)
+	return n.dialRaft(ctx, address, wan.Urgent, compressionWindowBytes)
+}
+
+// DialControlRaft is DialRaft for a stream of small periodic messages, whose compression needs little memory.
+func (n *Network) DialControlRaft(ctx context.Context, address Address) (net.Conn, error) {
+	return n.dialRaft(ctx, address, wan.Urgent, controlWindowBytes)
 }
 
 // DialBulkRaft is DialRaft for a stream that takes only the capacity that urgent traffic leaves, but ahead of bulk
 // requests. It is not compressed.
 func (n *Network) DialBulkRaft(ctx context.Context, address Address) (net.Conn, error) {
-	return n.dialRaft(ctx, address, wan.Bulk)
+	return n.dialRaft(ctx, address, wan.Bulk, 0)
 }
 
-func (n *Network) dialRaft(ctx context.Context, address Address, class wan.Class) (net.Conn, error) {
+func (n *Network) dialRaft(ctx context.Context, address Address, class wan.Class, windowBytes int) (net.Conn, error) {
 	conn, err := n.dial(ctx, address, raftProtocol, class)
 	if err != nil {
 		return nil, err
@@ -179,7 +184,7 @@ func (n *Network) dialRaft(ctx context.Context, address Address, class wan.Class
 		wan.SetPrecedence(conn.NetConn())
 	}
 	go n.reconnectWhenLong(address, conn.NetConn())
-	return newRaftConn(conn, true)
+	return newRaftConn(conn, true, windowBytes)
 }
 
 // reconnectWhenLong ends the use of plain TCP on a link that has become long. It closes plain, whose owner then dials
@@ -314,7 +319,7 @@ func (n *Network) routeConnection(tcp net.Conn, tlsConfig *tls.Config) {
 		n.httpListener.deliver(ctx, conn)
 		return
 	}
-	raft, err := newRaftConn(conn, false)
+	raft, err := newRaftConn(conn, false, compressionWindowBytes)
 	if err != nil {
 		n.logger.Error("cannot decompress a Raft stream", "error", err)
 		conn.Close()

@@ -14,6 +14,8 @@ const (
 	// compressionWindowBytes is the history in which a write can refer to earlier ones. It holds a few seconds of
 	// the busiest log, so a release refers to its grant.
 	compressionWindowBytes = 4 << 20
+	// controlWindowBytes replaces it in a stream of pings, each of which resembles the previous one.
+	controlWindowBytes = 32 << 10
 	// maxCompressedWriteBytes bounds the compressed bytes that wait for one write to the connection.
 	maxCompressedWriteBytes = 256 << 10
 )
@@ -32,19 +34,20 @@ type raftConn struct {
 	compressed bytes.Buffer
 }
 
-// newRaftConn wraps conn, whose handshake is complete.
-func newRaftConn(conn *tls.Conn, isDialer bool) (_ net.Conn, err error) {
+// newRaftConn wraps conn, whose handshake is complete. The accepting end allocates the dialer's window, up to windowBytes.
+func newRaftConn(conn *tls.Conn, isDialer bool, windowBytes int) (_ net.Conn, err error) {
 	state := conn.ConnectionState()
 	c := &raftConn{Conn: conn, remoteName: getCertificateName(&state), reader: conn}
 	switch {
 	case state.NegotiatedProtocol != compressedRaftProtocol:
 	case isDialer:
 		c.encoder, err = zstd.NewWriter(&c.compressed, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderLevel(zstd.SpeedFastest))
+			zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(windowBytes <= controlWindowBytes),
+			zstd.WithEncoderLevel(zstd.SpeedFastest))
 	default:
 		// Without concurrency the decoder starts no goroutine, and needs no Close.
 		c.reader, err = zstd.NewReader(conn, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false),
-			zstd.WithDecoderMaxWindow(compressionWindowBytes))
+			zstd.WithDecoderMaxWindow(uint64(windowBytes)))
 	}
 	return c, err
 }

@@ -85,7 +85,11 @@ func (c *Core) buildMessage(memberID uint64, stream Stream, envelope *wire.Envel
 	}
 	envelope.Session = getSessionTag(c.incarnation, peer.incarnation)
 	envelope.WriteCount = c.writer.durableState.GetWriteCount()
-	return Message{Destination: peer.getDestination(), Stream: stream, Envelope: envelope}, true
+	message := Message{Destination: peer.getDestination(), Stream: stream, Envelope: envelope}
+	if stream == EntryStream && c.isLeader() && c.isActiveReader(peer.name) {
+		message.WriteInterval = c.getReaderWriteInterval()
+	}
+	return message, true
 }
 
 func (c *Core) sendToMember(memberID uint64, stream Stream, envelope *wire.Envelope) {

@@ -43,6 +43,10 @@ type Message struct {
 	Destination Destination
 	Stream      Stream
 	Envelope    *wire.Envelope
+	// OpensAllStreams reports that one end may come to lead, and should then not wait for a handshake.
+	OpensAllStreams bool
+	// WriteInterval is how long later messages on Stream may wait after the write of this one, to share one write.
+	WriteInterval time.Duration
 }
 
 // ApplyTask asks for committed entries to be applied. FinishApply reports the result.

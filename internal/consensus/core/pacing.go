@@ -23,6 +23,27 @@ const (
 	rateWindow                   = 20 * time.Millisecond
 )
 
+// Each write to a read or cache replica costs the leader a compression, a packet and an acknowledgement, and commits
+// nothing. So the interval between the writes to one grows with their number (journal/many-cache-replicas.md).
+const (
+	writeIntervalPerReader = 250 * time.Microsecond
+	maxReaderWriteInterval = 8 * time.Millisecond
+)
+
+// getReaderWriteInterval keeps the leader's writes to all readers at about 4,000 a second. One or two readers do not wait.
+func (c *Core) getReaderWriteInterval() time.Duration {
+	readerCount := 0
+	for _, member := range c.knownTable.GetMembers() {
+		if member.IsReader {
+			readerCount++
+		}
+	}
+	if interval := time.Duration(readerCount) * writeIntervalPerReader; readerCount > 2 {
+		return min(interval, maxReaderWriteInterval)
+	}
+	return 0
+}
+
 // pacingState limits how often commands and barrier rounds are sent.
 type pacingState struct {
 	nextSendAt time.Duration

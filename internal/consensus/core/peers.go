@@ -11,6 +11,9 @@ import (
 const (
 	// heartbeatInterval is the period of Raft heartbeats and of pings.
 	heartbeatInterval = 50 * time.Millisecond
+	// readerPingInterval is the period of pings between two read or cache replicas, whose number grows with the square of
+	// theirs. No election or commit depends on them, and it is a small part of quorumTimeout.
+	readerPingInterval = 250 * time.Millisecond
 	// strangerTimeout is how long a silent peer that is not in the member table is still pinged.
 	strangerTimeout = 10 * time.Second
 )
@@ -131,6 +134,18 @@ func (c *Core) schedulePings() {
 	}
 }
 
+// isActiveReader reports whether the known table lists name as a read or cache replica that has caught up.
+func (c *Core) isActiveReader(name string) bool {
+	member := findMemberByName(c.knownTable, name)
+	return member.GetIsReader() && member.GetIsActive()
+}
+
+// mayLead reports whether the known table lists name as a voter, or as a learner that will be one.
+func (c *Core) mayLead(name string) bool {
+	member := findMemberByName(c.knownTable, name)
+	return member != nil && !member.IsReader
+}
+
 func (c *Core) sendPings() {
 	c.peers = slices.DeleteFunc(c.peers, func(peer *peerState) bool {
 		isSilent := c.now-peer.echo.receivedAt > strangerTimeout
@@ -139,12 +154,15 @@ func (c *Core) sendPings() {
 	for _, peer := range c.peers {
 		if c.now >= peer.nextPingAt && peer.address != "" {
 			peer.nextPingAt = c.now + heartbeatInterval
-			if c.isLeader() || c.leaderID != 0 && peer.memberID == c.leaderID {
+			if c.isActiveReader(c.name) && c.isActiveReader(peer.name) && c.isReachable(peer, quorumTimeout) {
+				// A common multiple makes the pings to all readers leave in one turn of the event loop.
+				peer.nextPingAt = c.now.Truncate(readerPingInterval) + readerPingInterval
+			} else if c.isLeader() || c.leaderID != 0 && peer.memberID == c.leaderID {
 				// The next heartbeat, or its response, takes a ping along in the same write.
 				peer.nextPingAt += 2 * TickInterval
 			}
 			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: c.buildPing(peer)}}
-			message := Message{Destination: peer.getDestination(), Envelope: envelope}
+			message := Message{Destination: peer.getDestination(), Envelope: envelope, OpensAllStreams: c.mayLead(c.name) || c.mayLead(peer.name)}
 			c.output.Messages = append(c.output.Messages, message)
 			if peer.reportedAddress != "" && peer.reportedAddress != peer.address && !c.isReachable(peer, quorumTimeout) {
 				message.Destination.Address = peer.reportedAddress

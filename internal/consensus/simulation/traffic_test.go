@@ -116,3 +116,37 @@ func TestIdleReplicasWriteOncePerHeartbeat(t *testing.T) {
 		}
 	})
 }
+
+func TestReadReplicasExchangeOnlyRarePingsAndShareTheLeadersWrites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d", "e", "f", "g")
+	w.setOfficeLinks()
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas[:3])
+		for index := 3; index < len(w.replicas); index++ {
+			w.replicas[0].addMember(w.replicas[index], core.RoleReader)
+			w.waitUntilReady(w.replicas[:index+1])
+		}
+		w.runFor(time.Second)
+		w.startPoissonCommands(100)
+		pingCount, intervals := 0, map[string]time.Duration{}
+		w.observeMessage = func(senderName string, message core.Message) {
+			recipientName := message.Destination.Name
+			intervals[recipientName] = max(intervals[recipientName], message.WriteInterval)
+			if senderName == "d" && recipientName == "e" {
+				if pingCount++; message.Stream != core.ControlStream || message.OpensAllStreams {
+					failRun("d opens more than the control stream to e")
+				}
+			}
+		}
+		w.runFor(5 * time.Second)
+		if pingCount > 21 || !w.replicas[3].getStatus().Members[4].IsReachable {
+			failRun("d sent e %d pings in 5 s; expected at most 21, and that e stays reachable", pingCount)
+		}
+		if intervals["a"]+intervals["b"]+intervals["c"] != 0 || intervals["g"] != time.Millisecond {
+			failRun("the write intervals are %v; expected none for a voter, and 1 ms for each of four readers", intervals)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

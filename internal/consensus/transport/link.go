@@ -23,10 +23,10 @@ const (
 	linkIdleTimeout = 10 * time.Second
 )
 
-// link is the connections to one peer. All are kept open, so that a new leader does not
-// wait for a handshake.
+// link is the connections to one peer. Each stays open from its first use, or from a message with OpensAllStreams.
 type link struct {
 	queues [core.StreamCount]queue
+	ctx    context.Context
 	cancel context.CancelFunc
 	// isUsed records a Send since the last idle check. Transport.mutex guards it.
 	isUsed bool
@@ -38,7 +38,9 @@ type queue struct {
 	mutex     sync.Mutex
 	envelopes []*wire.Envelope
 	byteCount int
-	// isNotEmpty has a capacity of one.
+	// writeInterval is the time.Duration of the latest message's WriteInterval.
+	writeInterval atomic.Int64
+	// isNotEmpty has a capacity of one. It is nil until the connection is needed.
 	isNotEmpty chan struct{}
 	// isStalled is true from a stall of the connection until it, or a later one, delivers again.
 	isStalled atomic.Bool
@@ -74,10 +76,18 @@ func (t *Transport) Send(message core.Message) {
 	}
 	l := t.links[message.Destination]
 	if l == nil {
-		l = t.openLink(message.Destination)
+		l = &link{}
+		l.ctx, l.cancel = context.WithCancel(t.ctx)
 		t.links[message.Destination] = l
 	}
 	l.isUsed = true
+	for kind := range core.StreamCount {
+		if q := &l.queues[kind]; q.isNotEmpty == nil && (kind == message.Stream || message.OpensAllStreams) {
+			q.kind, q.isNotEmpty = kind, make(chan struct{}, 1)
+			t.startQueue(l.ctx, message.Destination, q)
+		}
+	}
+	l.queues[message.Stream].writeInterval.Store(int64(message.WriteInterval))
 	recordOutgoing(message.Envelope, message.Destination.Name, probe.ForwardQueued, probe.AppendQueued)
 	l.queues[message.Stream].pushEnvelope(message.Envelope)
 }
@@ -91,15 +101,8 @@ func (t *Transport) IsStalled(destination core.Destination) bool {
 	return l != nil && (l.queues[core.ControlStream].isStalled.Load() || l.queues[core.EntryStream].isStalled.Load())
 }
 
-func (t *Transport) openLink(destination core.Destination) *link {
-	ctx, cancel := context.WithCancel(t.ctx)
-	l := &link{cancel: cancel}
-	for kind := range core.StreamCount {
-		q := &l.queues[kind]
-		q.kind, q.isNotEmpty = kind, make(chan struct{}, 1)
-		t.workers.Go(func() { t.serveQueue(ctx, destination, q) })
-	}
-	return l
+func (t *Transport) startQueue(ctx context.Context, destination core.Destination, q *queue) {
+	t.workers.Go(func() { t.serveQueue(ctx, destination, q) })
 }
 
 func (t *Transport) closeIdleLinks() {
@@ -137,7 +140,7 @@ func (t *Transport) serveQueue(ctx context.Context, destination core.Destination
 
 // writeQueue writes envelopes until the stream fails, joining those that wait into one write.
 func writeQueue(s *stream, q *queue, recipientName string) error {
-	reusable := make([]byte, 0, bufferBytes)
+	var reusable []byte // Most streams carry only pings, or nothing.
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -156,8 +159,12 @@ func writeQueue(s *stream, q *queue, recipientName string) error {
 				if _, err := s.Write(buffer); err != nil {
 					return err
 				}
+				if cap(buffer) <= bufferBytes {
+					reusable = buffer[:0]
+				}
 				buffer = reusable
 			}
 		}
+		time.Sleep(time.Duration(q.writeInterval.Load()))
 	}
 }

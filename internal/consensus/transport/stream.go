@@ -43,6 +43,8 @@ func (t *Transport) dialStream(ctx context.Context, to core.Destination, kind co
 	dial := t.network.DialRaft
 	if kind == core.BulkStream {
 		dial = t.network.DialBulkRaft
+	} else if kind == core.ControlStream {
+		dial = t.network.DialControlRaft
 	}
 	conn, err := dial(dialContext, peer.Address{Name: to.Name, HostPort: to.Address})
 	if err != nil {
