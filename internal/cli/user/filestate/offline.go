@@ -66,6 +66,11 @@ type LocalView struct {
 
 // ReadLocalView reads the view of scope, or of the current branch if scope is empty.
 func (c *Checker) ReadLocalView(ctx context.Context, scope string) (LocalView, error) {
+	return c.ReadLocalViewWith(ctx, scope, c.store.ReadView)
+}
+
+// ReadLocalViewWith is ReadLocalView for a caller that has the records elsewhere than in the store.
+func (c *Checker) ReadLocalViewWith(ctx context.Context, scope string, readView func(scope string) (localstate.View, error)) (LocalView, error) {
 	ledger, err := c.store.ReadLedger()
 	if err == nil && scope == "" {
 		scope, err = GuessScope(ctx, c.repo, ledger)
@@ -73,7 +78,7 @@ func (c *Checker) ReadLocalView(ctx context.Context, scope string) (LocalView, e
 	if err != nil {
 		return LocalView{}, err
 	}
-	view, err := c.store.ReadView(scope)
+	view, err := readView(scope)
 	return LocalView{View: view, Scope: scope, Locks: mergeLocks(scope, c.server.Credentials.GetAccountName(), ledger, view)}, err
 }
 
@@ -89,16 +94,16 @@ func ConvertRecord(record api.Record) api.Lock {
 func CheckOffline(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, view LocalView, files changeset.LocalFiles,
 ) ([]FileReport, error) {
-	statuses, err := CheckFilesOffline(ctx, repo, view, files.ListPaths())
+	statuses, err := checkFilesOffline(ctx, repo, view, files.ListPaths())
 	if err != nil {
 		return nil, err
 	}
 	return CheckWith(ctx, repo, server, files, statuses, func(changed []*CheckedFile) error { return LocateOffline(ctx, repo, changed, files) })
 }
 
-// CheckFilesOffline is the offline form of the server's check. The view knows a file's
+// checkFilesOffline is the offline form of the server's check. The view knows a file's
 // head only if it changed while the clone followed the feed.
-func CheckFilesOffline(ctx context.Context, repo *gitrepo.Repository, view LocalView, paths []string) ([]api.FileStatus, error) {
+func checkFilesOffline(ctx context.Context, repo *gitrepo.Repository, view LocalView, paths []string) ([]api.FileStatus, error) {
 	unmergeable, err := snapshot.FindUnmergeableOnDisk(ctx, repo, paths)
 	if err != nil {
 		return nil, err

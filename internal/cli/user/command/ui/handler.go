@@ -54,10 +54,10 @@ func newHandler(m *monitor) http.Handler {
 	routes.HandleFunc("GET /events", m.streamState)
 	routes.HandleFunc("GET /files", func(w http.ResponseWriter, r *http.Request) {
 		offset, _ := strconv.Atoi(r.FormValue("offset"))
-		result, err := listFiles(r.Context(), m.getClone(), listingQuery{
+		result, err := m.listFiles(r.Context(), listingQuery{
 			directory: api.DecodePath(r.FormValue("directory")), search: r.FormValue("search"), offset: max(offset, 0),
 			onlyLocked: r.FormValue("locked") == "true", isLocal: r.FormValue("local") == "true",
-		}, m.subscribeToPaths)
+		})
 		writeReply(w, result, err)
 	})
 	routes.HandleFunc("GET /preview", m.servePreview)

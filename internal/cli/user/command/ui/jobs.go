@@ -131,7 +131,7 @@ func (m *monitor) startJob(request jobRequest) (err error) {
 			defer cancel()
 			result := m.runScript(ctx, script)
 			m.reopenClone()
-			m.updateState(func(state *pageState) { started.IsRunning, started.Result = false, result; state.ListingVersion++ })
+			m.updateState(func(*pageState) { started.IsRunning, started.Result = false, result; m.invalidateListings() })
 			requestRun(m.statusRequests)
 		})
 	})

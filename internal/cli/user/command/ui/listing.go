@@ -50,9 +50,13 @@ type listingEntry struct {
 	IsPartial bool `json:"is_partial"`
 }
 
-// listFiles calls subscribe with the listed paths before it reads their states, so that no change is missed.
-func listFiles(ctx context.Context, clone *workspace.Workspace, query listingQuery, subscribe func(paths []string)) (listing, error) {
-	found, err := findFiles(ctx, clone, query, query.offset+listingPageSize+1)
+// listFiles subscribes to the listed paths before it reads their states, so that no change is missed.
+func (m *monitor) listFiles(ctx context.Context, query listingQuery) (listing, error) {
+	if query.onlyLocked {
+		m.subscribeToPaths([]string{everyPath})
+	}
+	clone := m.getClone()
+	found, err := m.findFiles(ctx, clone, query, query.offset+listingPageSize+1)
 	if err != nil {
 		return listing{}, err
 	}
@@ -69,15 +73,13 @@ func listFiles(ctx context.Context, clone *workspace.Workspace, query listingQue
 			files.Add(file.Path)
 		}
 	}
-	if subscribe(files.ListPaths()); query.onlyLocked {
-		subscribe([]string{everyPath})
-	}
+	m.subscribeToPaths(files.ListPaths())
 	var reports []filestate.FileReport
 	if !query.isLocal {
 		reports, result.IsBranchBehind, err = checkOnline(ctx, clone, files)
 	}
 	if query.isLocal || err != nil {
-		if reports, err = checkLocally(ctx, clone, files); err != nil {
+		if reports, err = m.view.checkFiles(ctx, clone, files); err != nil {
 			return result, err
 		}
 	}
@@ -97,14 +99,14 @@ func listFiles(ctx context.Context, clone *workspace.Workspace, query listingQue
 }
 
 // findFiles returns the matches of query, of a search at most maxCount. Directories precede files.
-func findFiles(ctx context.Context, clone *workspace.Workspace, query listingQuery, maxCount int) (found []trees.File, _ error) {
+func (m *monitor) findFiles(ctx context.Context, clone *workspace.Workspace, query listingQuery, maxCount int) (found []trees.File, _ error) {
 	repo, words := clone.Repo, strings.Fields(string(filekey.FromPath(strings.ReplaceAll(query.search, `\`, "/"))))
 	isMatch := func(path string) bool {
 		key := string(filekey.FromPath(path))
 		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(key, word) })
 	}
 	if query.onlyLocked {
-		view, err := filestate.NewChecker(repo, clone.Server, clone.Store, clone.Reporter).ReadLocalView(ctx, "")
+		view, err := m.view.read(ctx, clone, nil)
 		for _, lock := range view.Locks {
 			if isMatch(lock.Path + " " + lock.Owner.Name) {
 				found = append(found, trees.File{Path: lock.Path})
@@ -163,13 +165,4 @@ func checkOnline(ctx context.Context, clone *workspace.Workspace, files changese
 	hasTip, _ := positions.ContainsRevision(clone.Repo, clone.Repo.Head, branch.Tip) // The clone may lack that commit.
 	reports, err := filestate.NewChecker(clone.Repo, clone.Server, clone.Store, clone.Reporter).CheckOnline(ctx, branch, files)
 	return reports, !hasTip && branch.Tip != "" && branch.Name == clone.Repo.Branch, err
-}
-
-// checkLocally answers from the view that the feed keeps current.
-func checkLocally(ctx context.Context, clone *workspace.Workspace, files changeset.LocalFiles) ([]filestate.FileReport, error) {
-	view, err := filestate.NewChecker(clone.Repo, clone.Server, clone.Store, clone.Reporter).ReadLocalView(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	return filestate.CheckOffline(ctx, clone.Repo, clone.Server, view, files)
 }

@@ -1,8 +1,8 @@
 package ui
 
 import (
+	"bufio"
 	"context"
-	"encoding/json"
 	"io"
 	"slices"
 	"sync"
@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/output"
 	"causal.example/causal/internal/cli/user/workspace"
@@ -24,8 +23,6 @@ const (
 	// While a page is open, status also runs at these intervals: with file events, which miss a write through mmap, and without them.
 	rescanInterval, pollInterval = 30 * time.Second, 3 * time.Second
 	feedRestartDelay             = 2 * time.Second
-	// maxSubscribedPaths bounds the paths whose records change the listing's version.
-	maxSubscribedPaths = 20_000
 )
 
 // monitor keeps the page's state current, and runs its jobs.
@@ -38,14 +35,16 @@ type monitor struct {
 	// commandSlot keeps status from reading a working copy that a job has half updated.
 	commandSlot *semaphore.Weighted
 	pageCount   atomic.Int32
+	view        viewCache
 	// Each of these holds at most one request, so that a burst causes one more run.
 	statusRequests, prefetchRequests, watchRequests chan struct{}
 
 	mutex sync.Mutex
 	state pageState
 	// changed is closed and replaced when state changes.
-	changed      chan struct{}
-	isSubscribed map[filekey.Key]bool
+	changed chan struct{}
+	// isInStatus has the files of state.Status, and isSubscribed those of the listings.
+	isInStatus, isSubscribed map[filekey.Key]bool
 	// stopFeed ends the current watch of the locks, which followFeed then restarts.
 	stopFeed context.CancelFunc
 }
@@ -57,7 +56,7 @@ func startMonitor(ctx context.Context, clone *workspace.Workspace) (m *monitor, 
 		ctx: ctx, root: clone.Repo.Root, commandSlot: semaphore.NewWeighted(1),
 		statusRequests: make(chan struct{}, 1), prefetchRequests: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1),
 		state:   pageState{Root: clone.Repo.Root, User: clone.Server.Credentials.GetAccountName()},
-		changed: make(chan struct{}), isSubscribed: map[filekey.Key]bool{}, stopFeed: func() {},
+		changed: make(chan struct{}), isInStatus: map[filekey.Key]bool{}, isSubscribed: map[filekey.Key]bool{}, stopFeed: func() {},
 	}
 	m.clone.Store(clone)
 	for _, work := range []func(){m.followStatus, m.followFeed, m.followFileEvents, m.prefetchAwaitedFiles} {
@@ -132,12 +131,15 @@ func (m *monitor) followStatus() {
 			state.keepNotices(slices.DeleteFunc(slices.Clone(result.Notices), func(n notice.Notice) bool { return !isEvent(n) }))
 			result.Notices = slices.DeleteFunc(result.Notices, isEvent)
 			state.Status, state.Saves = &result, state.Saves[coveredSaveCount:]
-			if state.ListingVersion++; state.IsPolling || result.Code != "" || result.IsOffline {
+			clear(m.isInStatus)
+			for _, file := range result.Files {
+				m.isInStatus[filekey.GetGroupKey(filekey.FromPath(api.DecodePath(file.Path)))] = true
+			}
+			if m.invalidateListings(); state.IsPolling || result.Code != "" || result.IsOffline {
 				interval = pollInterval
 			}
 		})
 		requestRun(m.watchRequests)
-		requestRun(m.prefetchRequests)
 		for isDue := false; !isDue; {
 			select {
 			case <-m.ctx.Done():
@@ -159,13 +161,14 @@ func (m *monitor) followFeed() {
 		command := newProcess(ctx, m.root, []string{"git", "causal", "locks", "--watch"})
 		// Status reports whatever makes this command fail.
 		if stdout, err := command.StdoutPipe(); err == nil && command.Start() == nil {
-			for decoder := json.NewDecoder(stdout); ; {
+			for lines := bufio.NewReader(stdout); ; {
 				var event feedEvent
-				if decoder.Decode(&event) != nil {
+				if line, err := lines.ReadBytes('\n'); err != nil || api.UnmarshalJSON(line, &event) != nil {
 					break
 				}
 				m.applyFeedEvent(event)
 			}
+			m.view.load(m.clone.Load().Store, "")
 			cancel()
 			_ = command.Wait()
 		}
@@ -173,28 +176,33 @@ func (m *monitor) followFeed() {
 	}
 }
 
+// feedEvent is a line of "git causal locks --watch".
 type feedEvent struct {
-	lockledger.WatchEvent
+	View *struct {
+		Scope string `json:"scope"`
+	} `json:"view"`
+	Records []api.Record    `json:"records"`
+	Waiters []api.WaitQueue `json:"waiters"`
 	Notices []notice.Notice `json:"notices"`
 }
 
-// applyFeedEvent ignores the records of files that no page shows, which in a large studio are nearly all.
+// applyFeedEvent tells no page of the files that it does not show, which in a large studio are nearly all.
 func (m *monitor) applyFeedEvent(event feedEvent) {
-	m.mutex.Lock()
-	isOwn := map[filekey.Key]bool{}
-	for _, file := range m.state.listFiles() {
-		isOwn[filekey.FromPath(file.Path)] = true
+	if event.View != nil {
+		m.view.load(m.clone.Load().Store, event.View.Scope)
+	} else if event.Records != nil {
+		m.view.mergeRecords(event.Records)
 	}
-	affectsStatus := event.View != nil || event.Waiters != nil || slices.ContainsFunc(event.Records, func(record api.Record) bool {
-		return record.Owner == m.state.User || isOwn[filekey.FromPath(record.Path)]
-	})
-	affectsListing := slices.ContainsFunc(event.Records, func(record api.Record) bool {
-		return m.isSubscribed[filekey.FromPath(api.DecodePath(record.Path))] || m.isSubscribed[everyPath]
-	})
+	m.mutex.Lock()
+	affectsStatus, affectsListing := event.View != nil || event.Waiters != nil, len(event.Notices) > 0
+	for _, record := range event.Records {
+		key := filekey.FromPath(record.Path)
+		affectsStatus = affectsStatus || record.Owner == m.state.User || m.isInStatus[filekey.GetGroupKey(key)]
+		affectsListing = affectsListing || m.isSubscribed[key] || m.isSubscribed[everyPath]
+	}
 	m.mutex.Unlock()
-	if affectsListing || len(event.Notices) > 0 {
-		m.updateState(func(state *pageState) { state.keepNotices(event.Notices); state.ListingVersion++ })
-		requestRun(m.prefetchRequests)
+	if affectsListing {
+		m.updateState(func(state *pageState) { state.keepNotices(event.Notices); m.invalidateListings() })
 	}
 	if affectsStatus {
 		requestRun(m.statusRequests)
@@ -204,14 +212,18 @@ func (m *monitor) applyFeedEvent(event feedEvent) {
 // everyPath stands for all paths in subscribeToPaths.
 const everyPath = ""
 
-// subscribeToPaths makes later records of paths change the listing's version.
+// subscribeToPaths makes the next record of one of paths invalidate the listings.
 func (m *monitor) subscribeToPaths(paths []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.isSubscribed) > maxSubscribedPaths {
-		clear(m.isSubscribed) // Another page subscribes again after the next status.
-	}
 	for _, path := range paths {
-		m.isSubscribed[filekey.FromPath(path)] = true
+		m.isSubscribed[filekey.GetGroupKey(filekey.FromPath(path))], m.isSubscribed[filekey.FromPath(path)] = true, true
 	}
+}
+
+// invalidateListings makes each page and the prefetch ask again, which renews their subscriptions. The caller holds the mutex.
+func (m *monitor) invalidateListings() {
+	m.state.ListingVersion++
+	clear(m.isSubscribed)
+	requestRun(m.prefetchRequests)
 }

@@ -17,16 +17,18 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 )
 
 const (
 	// eventDelay collects the events of one save. A longer save is examined once per maxEventDelay.
 	eventDelay, maxEventDelay = 10 * time.Millisecond, time.Second
-	// gitIdleDelay collects the steps of one Git command.
-	gitIdleDelay = 200 * time.Millisecond
+	// statusDelay collects the steps of one Git command, or the saves of one "Save all", into one status.
+	statusDelay = 200 * time.Millisecond
 	// maxExaminedPaths is the number of paths with events above which only status examines them.
 	maxExaminedPaths = 100
 	// maxKqueueFiles bounds a working copy that is watched on macOS, where each file takes a descriptor.
@@ -46,20 +48,18 @@ func (m *monitor) followFileEvents() {
 	}
 }
 
+// readFileEvents returns an error if it cannot add a watch.
 func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 	gitDirectory := filepath.Clean(m.clone.Load().Repo.GitDirectory)
+	batch := eventBatch{isPending: map[string]bool{}, timer: time.NewTimer(maxEventDelay)}
+	statusTimer := time.AfterFunc(rescanInterval, func() { requestRun(m.statusRequests) })
+	statusTimer.Stop()
 	err := watcher.Add(gitDirectory)
-	isPending, timer := map[string]bool{}, time.NewTimer(maxEventDelay)
-	var firstEventTime time.Time
-	gitTimer := time.NewTimer(gitIdleDelay)
-	gitTimer.Stop()
 	for err == nil {
 		select {
 		case <-m.ctx.Done():
 			return nil
 		case <-watcher.Errors: // Events were lost.
-			requestRun(m.statusRequests)
-		case <-gitTimer.C:
 			requestRun(m.statusRequests)
 		case <-m.watchRequests:
 			m.mutex.Lock()
@@ -71,37 +71,52 @@ func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 				requestRun(m.statusRequests)
 			}
 		case event := <-watcher.Events:
-			if directory, name := filepath.Split(event.Name); filepath.Clean(directory) == gitDirectory {
-				if name == "index" || name == "HEAD" {
-					gitTimer.Reset(gitIdleDelay)
-				}
-			} else if path, err := filepath.Rel(m.root, event.Name); err == nil && path != ".git" && event.Op != fsnotify.Chmod {
-				if len(isPending) == 0 {
-					firstEventTime = time.Now()
-				}
-				if len(isPending) <= maxExaminedPaths {
-					isPending[filepath.ToSlash(path)] = true
-				}
-				timer.Reset(min(eventDelay, maxEventDelay-time.Since(firstEventTime)))
+			if filepath.Dir(event.Name) != gitDirectory {
+				batch.addEvent(m.root, event)
+			} else if name := filepath.Base(event.Name); name == "index" || name == "HEAD" {
+				statusTimer.Reset(statusDelay)
 			}
-		case <-timer.C:
-			// A checkout causes the same events as a save. It holds index.lock until the index has its files.
-			if _, lockError := os.Lstat(filepath.Join(gitDirectory, "index.lock")); lockError == nil && len(isPending) > 0 {
-				timer.Reset(gitIdleDelay)
-				continue
-			}
-			paths := slices.Sorted(maps.Keys(isPending))
-			clear(isPending)
+		case <-batch.timer.C:
+			paths := batch.takePaths(gitDirectory)
 			watcher.removeMovedDirectories(m.clone.Load().Repo, paths)
 			err = watcher.addNewDirectories(m.ctx, m.clone.Load().Repo, paths)
-			if len(paths) > maxExaminedPaths {
-				gitTimer.Reset(gitIdleDelay)
-			} else if len(paths) > 0 && m.examineSaves(paths) {
-				requestRun(m.statusRequests)
+			if len(paths) > maxExaminedPaths || len(paths) > 0 && m.examineSaves(paths) {
+				statusTimer.Reset(statusDelay)
 			}
 		}
 	}
 	return err
+}
+
+// eventBatch collects the paths of events until timer fires. It keeps at most one more than maxExaminedPaths.
+type eventBatch struct {
+	isPending map[string]bool
+	startTime time.Time
+	timer     *time.Timer
+}
+
+func (b *eventBatch) addEvent(root string, event fsnotify.Event) {
+	path, err := filepath.Rel(root, event.Name)
+	if err != nil || path == ".git" || event.Op == fsnotify.Chmod {
+		return
+	}
+	if len(b.isPending) == 0 {
+		b.startTime = time.Now()
+	}
+	if len(b.isPending) <= maxExaminedPaths {
+		b.isPending[filepath.ToSlash(path)] = true
+	}
+	b.timer.Reset(min(eventDelay, maxEventDelay-time.Since(b.startTime)))
+}
+
+// takePaths postpones the batch while index.lock exists. A checkout causes the same events as a save, and holds that lock until the index has its files.
+func (b *eventBatch) takePaths(gitDirectory string) []string {
+	if _, err := os.Lstat(filepath.Join(gitDirectory, "index.lock")); err == nil {
+		b.timer.Reset(statusDelay)
+		return nil
+	}
+	defer clear(b.isPending)
+	return slices.Sorted(maps.Keys(b.isPending))
 }
 
 // examineSaves reports the changed files among paths, from the clone's view. Its cost does not depend on the other files.
@@ -121,9 +136,12 @@ func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
 			return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(api.DecodePath(file.Path)+"/", path+"/") })
 		})
 	}
-	reports, _ := checkLocally(m.ctx, clone, saved) // Status reports a failure.
+	reports, _ := m.view.checkFiles(m.ctx, clone, saved) // Status reports a failure.
 	m.updateState(func(state *pageState) {
 		state.LastSavedPaths, state.SaveCount = saved.ListPaths(), state.SaveCount+1
+		for key := range saved {
+			m.isInStatus[filekey.GetGroupKey(key)] = true // A record can arrive after the server has answered the next status.
+		}
 		for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
 			state.Saves = append(state.Saves, fileReport{FileReport: report, Remedy: advice.NewRemedy("", report.NextCommand)})
 		}
@@ -138,7 +156,7 @@ type treeWatcher struct{ *fsnotify.Watcher }
 func (w *treeWatcher) addDirectories(repo *gitrepo.Repository, untracked []fileReport) (hasAdded bool, _ error) {
 	index, err := repo.Index.Read()
 	if err != nil {
-		return false, nil // Status reports it, and then this is repeated.
+		index = &gitindex.Index{} // Status reports the error, and then this is repeated.
 	}
 	if runtime.GOOS == "darwin" && len(index.Entries) > maxKqueueFiles {
 		return false, errors.ErrUnsupported
@@ -174,14 +192,15 @@ func (w *treeWatcher) addDirectories(repo *gitrepo.Repository, untracked []fileR
 // addNewDirectories watches the directories at and below paths, which have no file yet that status would name.
 func (w *treeWatcher) addNewDirectories(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
 	for _, path := range paths {
-		if info, err := os.Lstat(repo.GetAbsolutePath(path)); err != nil || !info.IsDir() || repo.Git.Run(ctx, "check-ignore", "--quiet", "./"+path) == nil {
+		info, _ := repo.GetWorktree().Lstat(path) // Most temporary files are gone by now.
+		if isIgnored := func() bool { return repo.Git.Run(ctx, "check-ignore", "--quiet", "./"+path) == nil }; info == nil || !info.IsDir() || isIgnored() {
 			continue
 		}
 		err := filepath.WalkDir(repo.GetAbsolutePath(path), func(directory string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.IsDir() {
-				return nil
+			if err == nil && entry.IsDir() {
+				return w.addDirectory(directory)
 			}
-			return w.addDirectory(directory)
+			return nil
 		})
 		if err != nil {
 			return err
