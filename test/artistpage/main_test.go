@@ -62,9 +62,9 @@ func (s studio) cloneAs(user, replicaName string, flags ...string) *testcluster.
 	return shell.ChangeDirectory("game")
 }
 
-func (s studio) expectOnMain(path, expected string) {
+func (s studio) expectHarborOnMain(expected string) {
 	s.t.Helper()
-	require.Equal(s.t, expected, s.Clone("carol", "b").ReadFile(path))
+	require.Equal(s.t, expected, s.Clone("carol", "b").ReadFile(harbor))
 }
 
 // submitEdit does the main job in a terminal.

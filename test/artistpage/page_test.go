@@ -70,7 +70,7 @@ func TestTwoArtistsInTwoOfficesShareAContendedMap(t *testing.T) {
 	alice.waitForText("#results", "Submitted to main")
 	alice.waitForAbsence(selectOwnRow(harbor))
 	require.Equal(t, "?? Maps/Sketches/", alice.RunGit("status", "--short"))
-	s.expectOnMain(harbor, "harbor by alice")
+	s.expectHarborOnMain("harbor by alice")
 
 	bob.waitForAlert("Your turn: Harbor.umap is yours")
 	bob.waitForText("#results", "Reload it in your editor")
@@ -78,7 +78,7 @@ func TestTwoArtistsInTwoOfficesShareAContendedMap(t *testing.T) {
 	bob.WriteFile(harbor, "harbor by alice and bob")
 	bob.submit("Submit 1 file", "Add boats")
 	bob.waitForText("#results", "Submitted to main")
-	s.expectOnMain(harbor, "harbor by alice and bob")
+	s.expectHarborOnMain("harbor by alice and bob")
 
 	alice.waitForText(selectRow(harbor), "Newer edit by bob")
 	alice.click(selectRow(harbor), "Update and lock")
@@ -133,7 +133,7 @@ func TestSaveOfAHeldFileWarnsAndItsConflictIsResolved(t *testing.T) {
 	bob.waitForText("#results", "Your version is back")
 	bob.submit("Submit 1 file", "Use my harbor")
 	bob.waitForText("#results", "Submitted to main")
-	s.expectOnMain(harbor, "harbor by bob")
+	s.expectHarborOnMain("harbor by bob")
 
 	// A free file that was saved without its lock only needs the lock.
 	bob.saveFile(docks, "docks by bob")
@@ -243,7 +243,7 @@ func TestPageWorksOffline(t *testing.T) {
 	bob.waitForText("#connection", "Connected")
 	bob.click("#submit-form", "Submit 1 file")
 	bob.waitForText("#results", "Submitted to main")
-	s.expectOnMain(harbor, "harbor by bob")
+	s.expectHarborOnMain("harbor by bob")
 	require.Equal(t, "docks by bob", bob.ReadFile(docks))
 	bob.stop()
 	bob.waitForText("#warnings", "This page is no longer updated")

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/testing/chromium"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -30,16 +31,7 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) *browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testcluster.RequireProgram(t, "chromium", "apt-get install chromium")),
-		chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Timeout),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-	)
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*testcluster.Timeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
-	ctx, cancelTab := chromedp.NewContext(ctx)
-	t.Cleanup(func() { cancelTab(); cancelAllocator(); cancelTimeout() })
+	ctx := chromium.Start(t)
 	b := &browser{t, ctx}
 	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(desktopWidth, windowHeight)))
 	return b

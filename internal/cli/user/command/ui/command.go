@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -91,7 +92,7 @@ func serveOnce(ctx context.Context, clone *workspace.Workspace, announce func(ur
 	_ = os.Remove(launchPath) // A killed process leaves it.
 	defer os.Remove(launchPath)
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listenAtLastPort(filepath.Join(clone.Repo.GitDirectory, "causal-ui.port"))
 	if err != nil {
 		return err
 	}
@@ -112,4 +113,19 @@ func serveOnce(ctx context.Context, clone *workspace.Workspace, announce func(ur
 		return fmt.Errorf("serve %s: %w", host, err)
 	}
 	return nil
+}
+
+// listenAtLastPort prefers the port that portPath has, because a browser grants notifications to one port only.
+func listenAtLastPort(portPath string) (net.Listener, error) {
+	content, _ := os.ReadFile(portPath)
+	port, _ := strconv.Atoi(string(content)) // Port 0 is any free one.
+	address := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}
+	listener, err := net.ListenTCP("tcp", address)
+	if address.Port = 0; err != nil {
+		if listener, err = net.ListenTCP("tcp", address); err != nil {
+			return nil, err
+		}
+	}
+	_ = os.WriteFile(portPath, []byte(strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)), 0o600) // It is only a preference.
+	return listener, nil
 }

@@ -48,7 +48,7 @@ func (m *monitor) followFileEvents() {
 	}
 }
 
-// readFileEvents returns an error if it cannot add a watch.
+// readFileEvents returns an error if it cannot add a watch or read the events.
 func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 	gitDirectory := filepath.Clean(m.clone.Load().Repo.GitDirectory)
 	batch := eventBatch{isPending: map[string]bool{}, timer: time.NewTimer(maxEventDelay)}
@@ -59,8 +59,10 @@ func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 		select {
 		case <-m.ctx.Done():
 			return nil
-		case <-watcher.Errors: // Events were lost.
-			requestRun(m.statusRequests)
+		case eventError := <-watcher.Errors:
+			if requestRun(m.statusRequests); !errors.Is(eventError, fsnotify.ErrEventOverflow) {
+				return eventError
+			}
 		case <-m.watchRequests:
 			m.mutex.Lock()
 			files := m.state.listFiles()

@@ -147,7 +147,8 @@ function renderHeader() {
   const {status} = state;
   const age = status?.updated_at ? `, locks as of ${formatAge(status.updated_at)}` : "";
   const isOnline = isConnected && status && !status.is_offline && !status.code;
-  const text = !isConnected ? "Stopped" : !status ? "Starting" : status.is_offline ? `Offline${age}` : status.code ? "Needs attention" : "Connected";
+  const text = !isConnected ? "Stopped" : !status ? "Starting" : status.is_offline ? `Offline${age}` : status.code ? "Needs attention"
+    : state.is_polling ? "Connected, looking for saves every few seconds" : "Connected";
   const texts = {project: state.root.split(/[\\/]/).at(-1), branch: formatName(status?.branch ?? ""), user: state.user, connection: text};
   for (const [id, value] of Object.entries(texts)) {
     if (getElement(id).textContent !== value) getElement(id).textContent = value;
