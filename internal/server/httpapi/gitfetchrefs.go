@@ -24,7 +24,7 @@ func (h *Handler) serveRefFetch(call *exchange, fetch *gitproto.FetchRequest) er
 		return err
 	}
 	for _, name := range fetch.WantedRefNames {
-		if ref, isFound := refs.List.Get(name); isFound && !refname.IsPrivate(name) {
+		if ref, isFound := refs.Get(name); isFound && !refname.IsPrivate(name) {
 			fetch.Wants, fetch.ResolvedRefs = append(fetch.Wants, ref.ID), append(fetch.ResolvedRefs, ref)
 		}
 	}

@@ -28,29 +28,9 @@ func (r VersionReader) refuseSecondCopies(ctx context.Context, plan restore.Plan
 			continue
 		}
 		isRedirector := !snapshot.HasAsset(ctx, r.Sources.repo, asset.Version)
-		candidates, err := r.listGUIDOwners(ctx, asset)
+		otherPaths, err := r.listPossibleCopies(ctx, asset, isWritten, options.Destination != "", isLocked)
 		if err != nil {
 			return err
-		}
-		connected, err := r.listUnansweredPaths(ctx, asset, options.Destination != "")
-		if err != nil {
-			return err
-		}
-		candidates = append(candidates, connected...)
-		var otherPaths []string
-		for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
-			var isOccupied bool
-			if isRedirector {
-				isOccupied, err = r.hasVersion(candidate, asset.Version)
-			} else {
-				isOccupied, err = r.isOccupied(ctx, candidate, isLocked)
-			}
-			if err != nil {
-				return err
-			}
-			if isOccupied {
-				otherPaths = append(otherPaths, candidate)
-			}
 		}
 		if source := asset.Route.GetLastPath(); isLocked && asset.HasUnlinkedMove() && isWritten(source) {
 			isNewAsset, err := r.becomesNewAsset(ctx, plan, source, asset.Path)
@@ -67,6 +47,37 @@ func (r VersionReader) refuseSecondCopies(ctx context.Context, plan restore.Plan
 		}
 	}
 	return nil
+}
+
+// listPossibleCopies returns the paths, other than those that isWritten accepts, whose files may be the same as the version of asset.
+func (r VersionReader) listPossibleCopies(
+	ctx context.Context, asset restore.Asset, isWritten func(string) bool, hasDestination, isLocked bool,
+) (otherPaths []string, _ error) {
+	isRedirector := !snapshot.HasAsset(ctx, r.Sources.repo, asset.Version)
+	candidates, err := r.listGUIDOwners(ctx, asset)
+	if err != nil {
+		return nil, err
+	}
+	connected, err := r.listUnansweredPaths(ctx, asset, hasDestination)
+	if err != nil {
+		return nil, err
+	}
+	candidates = append(candidates, connected...)
+	for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
+		var isOccupied bool
+		if isRedirector {
+			isOccupied, err = r.hasVersion(candidate, asset.Version)
+		} else {
+			isOccupied, err = r.isOccupied(ctx, candidate, isLocked)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isOccupied {
+			otherPaths = append(otherPaths, candidate)
+		}
+	}
+	return otherPaths, nil
 }
 
 // listUnansweredPaths returns the other paths that can have asset. With hasDestination, the user has answered for

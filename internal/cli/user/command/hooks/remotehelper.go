@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workspace"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
@@ -64,27 +65,9 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 	}
 	updateOwnHelper(ctx, origin, hasMajority)
 	lfscache.UpdatePlaceholderSetting(ctx, git, config, hasMajority, reporter)
-	// runInClone skips a bare repository, which has no checkout and must still fetch, and any remote but the clone's own.
-	runInClone := func(run func(*workspace.Workspace) error) error {
-		clone, err := workspace.OpenAs(ctx, "", credentials, reporter)
-		if err != nil || clone.Repo.Remote != remoteName {
-			return nil //nolint:nilerr // See above.
-		}
-		clone.Server.UseReplica(replicaURL)
-		return run(clone)
-	}
-	action, isPartial := os.Getenv(lfscache.ActionVariable), config.Get("remote."+remoteName+".promisor") == "true"
+	transfer := helperTransfer{remoteName, replicaURL, credentials, reporter, config.Get("remote."+remoteName+".promisor") == "true", hasMajority}
 	if hasMajority {
-		kept, _ := history.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
-		if len(kept) > 0 || lockledger.IsEpochNew(config, origin.GetEpoch()) {
-			err = runInClone(func(clone *workspace.Workspace) error { return checkMissingWork(ctx, clone, action != "") })
-		}
-		if err == nil && isPartial && action != "" {
-			err = runInClone(func(clone *workspace.Workspace) error {
-				return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, action, nil)
-			})
-		}
-		if err != nil {
+		if err := transfer.checkBefore(ctx, lockledger.IsEpochNew(config, origin.GetEpoch())); err != nil {
 			return err
 		}
 	}
@@ -93,16 +76,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter notic
 	})
 	if err == nil && len(result.FetchedTips) > 0 {
 		clonesetup.OverrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)
-	}
-	if err == nil && len(result.FetchedTips) > 0 && isPartial {
-		// Git has transferred the commits, and may not have updated its refs.
-		err = runInClone(func(clone *workspace.Workspace) error {
-			lfscache.DownloadContents(ctx, clone.Repo, clone.Server, reporter, result.FetchedTips)
-			if !hasMajority {
-				return nil
-			}
-			return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, action, result.FetchedTips)
-		})
+		err = transfer.downloadContents(ctx, result.FetchedTips)
 	}
 	if isReplica || (isSameRepository && hasMajority) {
 		push.RecordStockPush(ctx, remoteName, result.Push, reporter)
@@ -146,6 +120,59 @@ func updateOwnHelper(ctx context.Context, origin *remote.Remote, hasMajority boo
 		// The remote has a new URL since setup, and the reply shows that it is a lock server.
 		_ = origin.InstallOwnHelper(ctx, program)
 	}
+}
+
+// helperTransfer describes one run of the remote helper.
+type helperTransfer struct {
+	remoteName, replicaURL      string
+	credentials                 remote.Credentials
+	reporter                    notice.Reporter
+	isPartialClone, hasMajority bool
+}
+
+// openClone returns nil for a bare repository, which has no checkout and must still fetch, and for any remote but the clone's own.
+func (t helperTransfer) openClone(ctx context.Context) *workspace.Workspace {
+	clone, err := workspace.OpenAs(ctx, "", t.credentials, t.reporter)
+	if err != nil || clone.Repo.Remote != t.remoteName {
+		return nil
+	}
+	clone.Server.UseReplica(t.replicaURL)
+	return clone
+}
+
+// checkBefore fails only to stop a pull that would drop missing work, or leave a placeholder.
+func (t helperTransfer) checkBefore(ctx context.Context, isEpochNew bool) error {
+	kept, _ := history.ListKeptRefs(ctx, gitcli.Runner{}) // "git ls-remote" also runs outside a repository.
+	action := os.Getenv(lfscache.ActionVariable)
+	mayMissWork, mayMissContents := len(kept) > 0 || isEpochNew, t.isPartialClone && action != ""
+	if !mayMissWork && !mayMissContents {
+		return nil
+	}
+	clone := t.openClone(ctx)
+	if clone != nil && mayMissWork {
+		if err := checkMissingWork(ctx, clone, action != ""); err != nil {
+			return err
+		}
+	}
+	if clone == nil || !mayMissContents {
+		return nil
+	}
+	return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, action, nil)
+}
+
+// downloadContents runs when Git has transferred the commits, and may not have updated its refs. It fails only to stop a pull.
+func (t helperTransfer) downloadContents(ctx context.Context, fetchedTips map[string]oid.ID) error {
+	if !t.isPartialClone {
+		return nil
+	}
+	clone := t.openClone(ctx)
+	if clone == nil {
+		return nil
+	}
+	if lfscache.DownloadContents(ctx, clone.Repo, clone.Server, t.reporter, fetchedTips); !t.hasMajority {
+		return nil
+	}
+	return lfscache.RequirePulledContents(ctx, clone.Repo, clone.Server, os.Getenv(lfscache.ActionVariable), fetchedTips)
 }
 
 // checkMissingWork reports missing work. It fails only to stop a pull that would drop it.
