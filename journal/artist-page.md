@@ -39,6 +39,7 @@ A search walks HEAD's trees, so its time grows with the project, also outside th
 
 - A background status took `index.lock` to refresh entries and modes, which can fail the user's own Git command. Only the first one may now.
 - A checkout causes the same events as a save. Events wait while `index.lock` exists, and only unstaged changes count.
+- A status that overlaps a checkout takes the new files for edits. It is repeated, up to twice, if the index or HEAD has changed meanwhile.
 - A save must outrank a status that has the file as unpushed. Otherwise a quick submit pushes the earlier commit and omits the save.
 - Only directories that Git does not ignore are watched. If the system refuses a watch, all are returned, since the user's editors need them, and status polls.
   Checked by hand with `max_inotify_watches` at 100 in a user namespace: saves showed after 1.6 to 3.6 s. No test covers it.

@@ -23,6 +23,7 @@ const (
 	// While a page is open, status also runs at these intervals: with file events, which miss a write through mmap, and without them.
 	rescanInterval, pollInterval = 30 * time.Second, 3 * time.Second
 	feedRestartDelay             = 2 * time.Second
+	maxStatusAttempts            = 3
 )
 
 // monitor keeps the page's state current, and runs its jobs.
@@ -105,19 +106,42 @@ func (m *monitor) getClone() *workspace.Workspace {
 	return m.clone.Load()
 }
 
+// readStatus repeats a status during which a wait or the user's own command has updated the working copy.
+// That status may have taken an updated file for an edit, which would cause a false warning.
+func (m *monitor) readStatus(mayLockIndex bool) (result statusResult) {
+	repo := m.clone.Load().Repo
+	for range maxStatusAttempts {
+		command := newProcess(m.ctx, m.root, []string{"git", "causal", "status"})
+		if !mayLockIndex {
+			// A refresh of the index or of the files' modes takes index.lock, which would make the user's own Git command fail.
+			command.Env = append(command.Env, "GIT_OPTIONAL_LOCKS=0")
+		}
+		oldIndex, _ := repo.Index.Read() // Status reports these errors.
+		oldHead, _ := repo.Refs.ReadHead(m.ctx)
+		result = statusResult{}
+		runProcess(command, &result, &result.messages)
+		// Status repeats these two kinds for as long as they hold.
+		isRepeated := func(n notice.Notice) bool { return n.Kind == notice.KindInfo || n.Kind == notice.KindMissing }
+		if events := slices.DeleteFunc(slices.Clone(result.Notices), isRepeated); len(events) > 0 {
+			m.updateState(func(state *pageState) { state.keepNotices(events) })
+		}
+		result.Notices = slices.DeleteFunc(result.Notices, func(n notice.Notice) bool { return !isRepeated(n) })
+		isLocked := isIndexLocked(repo.GitDirectory)
+		index, _ := repo.Index.Read()
+		if head, _ := repo.Refs.ReadHead(m.ctx); !isLocked && index == oldIndex && head == oldHead || !timing.Sleep(m.ctx, statusDelay) {
+			break
+		}
+	}
+	return result
+}
+
 // followStatus runs status on request, and periodically while a page is open.
 func (m *monitor) followStatus() {
 	for isFirst := true; m.commandSlot.Acquire(m.ctx, 1) == nil; isFirst = false {
 		m.mutex.Lock()
 		coveredSaveCount := len(m.state.Saves)
 		m.mutex.Unlock()
-		var result statusResult
-		command := newProcess(m.ctx, m.root, []string{"git", "causal", "status"})
-		if !isFirst {
-			// A refresh of the index or of the files' modes takes index.lock, which would make the user's own Git command fail.
-			command.Env = append(command.Env, "GIT_OPTIONAL_LOCKS=0")
-		}
-		runProcess(command, &result, &result.messages)
+		result := m.readStatus(isFirst)
 		m.reopenClone()
 		m.commandSlot.Release(1)
 		result.limitFiles()
@@ -126,10 +150,6 @@ func (m *monitor) followStatus() {
 			if state.Status != nil && state.Status.Scope != result.Scope {
 				m.stopFeed()
 			}
-			// Status repeats the other kinds for as long as they hold.
-			isEvent := func(n notice.Notice) bool { return n.Kind != notice.KindInfo && n.Kind != notice.KindMissing }
-			state.keepNotices(slices.DeleteFunc(slices.Clone(result.Notices), func(n notice.Notice) bool { return !isEvent(n) }))
-			result.Notices = slices.DeleteFunc(result.Notices, isEvent)
 			state.Status, state.Saves = &result, state.Saves[coveredSaveCount:]
 			clear(m.isInStatus)
 			for _, file := range result.Files {

@@ -113,12 +113,17 @@ func (b *eventBatch) addEvent(root string, event fsnotify.Event) {
 
 // takePaths postpones the batch while index.lock exists. A checkout causes the same events as a save, and holds that lock until the index has its files.
 func (b *eventBatch) takePaths(gitDirectory string) []string {
-	if _, err := os.Lstat(filepath.Join(gitDirectory, "index.lock")); err == nil {
+	if isIndexLocked(gitDirectory) {
 		b.timer.Reset(statusDelay)
 		return nil
 	}
 	defer clear(b.isPending)
 	return slices.Sorted(maps.Keys(b.isPending))
+}
+
+func isIndexLocked(gitDirectory string) bool {
+	_, err := os.Lstat(filepath.Join(gitDirectory, "index.lock"))
+	return err == nil
 }
 
 // examineSaves reports the changed files among paths, from the clone's view. Its cost does not depend on the other files.

@@ -216,7 +216,7 @@ function createOwnRow(file) {
 function createWaitRow(job) {
   const {paths} = parseCommand(job.commands);
   return createElement("li", {class: "row", "data-key": job.id}, createName(paths.length === 1 ? paths[0] : formatPaths(paths), true),
-    createElement("div", {class: "state"}, createElement("span", {class: "badge accent"}, "In line"), createElement("small", {}, "It is locked for you when it is your turn")),
+    createElement("div", {class: "state"}, createElement("span", {class: "badge accent"}, "In line"), createElement("small", {}, "Yours at your turn")),
     createElement("div", {class: "actions"}, createButton("Leave the line", {removedJob: job.id}, {subject: formatPaths(paths)})));
 }
 
@@ -296,11 +296,12 @@ function alertToEvents() {
     if (state.last_saved_paths?.includes(file.path)) events.set(`save:${state.save_count}`, warning);
   }
   for (const {path, users} of state.status?.waiters ?? []) events.set(`waiters:${path}:${users}`, {title: `${describeWaiters(users)} for ${formatPaths([path])}`});
-  for (const job of state.jobs ?? []) if (!job.is_running && (isWait(job) || !job.commands)) events.set(job.id, describeJob(job));
-  const added = [...events].find(([key]) => alertedKeys && !alertedKeys.has(key));
-  if (added && !document.hasFocus() && window.Notification?.permission === "granted") {
-    const [, {title, text}] = added;
-    new Notification(title, {body: text, tag: "causal", renotify: true, requireInteraction: true}).onclick = () => window.focus();
+  for (const job of state.jobs ?? []) if (!job.is_running && job.result.code !== "interrupted" && (isWait(job) || !job.commands)) events.set(job.id, describeJob(job));
+  const textsByTitle = new Map([...events].filter(([key]) => alertedKeys && !alertedKeys.has(key)).map(([, {title, text}]) => [title, text]));
+  if (!document.hasFocus() && window.Notification?.permission === "granted") {
+    for (const [title, body] of [...textsByTitle].slice(-MAX_WARNINGS)) {
+      new Notification(title, {body, tag: title, renotify: true, requireInteraction: true}).onclick = () => window.focus();
+    }
   }
   alertedKeys = new Set(events.keys());
 }
