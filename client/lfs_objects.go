@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -108,6 +109,28 @@ func (c *Client) SendObject(ctx context.Context, action Action, object Object, c
 		return err
 	}
 	request.ContentLength = object.Size
+	response, err := c.send(request, true, 0)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// SendGroup uploads small objects in one request, to the replica of the last call. As with the actions of a large batch,
+// only the push that refers to them waits for a majority. contents[i] is the content of objects[i].
+func (c *Client) SendGroup(ctx context.Context, objects []Object, contents [][]byte) error {
+	var body bytes.Buffer
+	for index, object := range objects {
+		if int64(len(contents[index])) != object.Size {
+			return api.Refusef(api.CodeInvalid, "LFS object %s has %d bytes; expected %d", object.OID, len(contents[index]), object.Size)
+		}
+		fmt.Fprintf(&body, "%s %d\n", object.OID, object.Size)
+		body.Write(contents[index])
+	}
+	request, err := c.newTransferRequest(ctx, http.MethodPost, Action{Href: c.GetReplicaURL() + c.formatLFSPath("/objects/group")}, &body)
+	if err != nil {
+		return err
+	}
 	response, err := c.send(request, true, 0)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -278,10 +279,43 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	return h.storeUpload(call, object, format, call, hasQuota, call.getParameter("bulk") == "true")
+}
+
+// uploadGroup stores the objects of a body that has "OID SIZE\n" and then the content of each, as uploadObject does with
+// bulk=true. It stops at the first failure, and keeps the objects before it.
+func (h *Handler) uploadGroup(call *exchange) error {
+	hasQuota, err := h.authorizeUpload(call)
+	if err != nil {
+		return err
+	}
+	body := bufio.NewReader(call)
+	for objectCount := 0; ; objectCount++ {
+		header, err := body.ReadSlice('\n')
+		switch {
+		case errors.Is(err, io.EOF) && len(header) == 0:
+			return nil
+		case err != nil:
+			return api.Refusef(api.CodeInvalid, "Object %d of the body does not start with a line of its id and size.", objectCount+1)
+		case objectCount == maxBatchObjects:
+			return api.Refusef(api.CodeTooLarge, "The body has over %d objects.", maxBatchObjects)
+		}
+		idText, sizeText, _ := strings.Cut(string(header[:len(header)-1]), " ")
+		object, err := parseLFSObject(idText, sizeText)
+		if err != nil {
+			return err
+		}
+		if err := h.storeUpload(call, object, lfswire.Format{}, io.LimitReader(body, object.Size), hasQuota, true); err != nil {
+			return err
+		}
+	}
+}
+
+// storeUpload stores object, of which body has a part in format.
+func (h *Handler) storeUpload(call *exchange, object blobstore.Object, format lfswire.Format, body io.Reader, hasQuota, isBulk bool) error {
 	if err := h.config.Objects.LFS.RefusePurged(call.repository, object.ID); err != nil {
 		return err
 	}
-	isBulk := call.getParameter("bulk") == "true"
 	objects, user := h.config.Objects, call.caller.Name
 	put := func(ctx context.Context, content io.Reader) error {
 		content = &authorizedBody{source: content, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}
@@ -291,7 +325,7 @@ func (h *Handler) uploadObject(call *exchange) error {
 		return objects.LFS.UploadLFS(ctx, call.repository, user, object, content)
 	}
 	upload := func() error {
-		return objects.LFS.Codec.Receive(call.ctx, call.getPartialKey(object), format, call, put)
+		return objects.LFS.Codec.Receive(call.ctx, call.getPartialKey(object), format, body, put)
 	}
 	if !hasQuota {
 		return upload()

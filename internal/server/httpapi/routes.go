@@ -51,6 +51,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + lfsRoot + "/objects/batch", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planTransfers)},
 		{"GET " + lfsRoot + "/objects/{oid}", accessRead, gates.download, h.downloadObject},
 		{"PUT " + lfsRoot + "/objects/{oid}", accessWrite, gates.upload, h.uploadObject},
+		{"POST " + lfsRoot + "/objects/group", accessWrite, gates.upload, h.uploadGroup},
 
 		{"POST " + lfsRoot + "/locks", accessWrite, gates.grant, withJSONBody(h, maxSmallBodySize, h.createLFSLock)},
 		{"POST " + lfsRoot + "/locks/{id}/unlock", accessWrite, gates.small, serveJSON(h, maxSmallBodySize, h.releaseLFSLock)},

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/vbauerster/mpb/v8"
@@ -21,6 +22,9 @@ import (
 // lfsBatchSize is the number of objects in one batch request. The server stores and forwards the small objects of
 // such a batch in groups, and not each in a round trip of its own.
 const lfsBatchSize = 1000
+
+// Up to maxGroupCount objects of at most maxGroupedSize bytes share a request, since each request takes a round trip.
+const maxGroupCount, maxGroupedSize = 64, 64 << 10
 
 // walkLFSObjects calls visit with the objects in a git-lfs object directory, at most lfsBatchSize at a time.
 // It keeps no list of them, so its memory is independent of their number.
@@ -103,15 +107,15 @@ func (u *lfsUpload) sendAbsentObjects(ctx context.Context) (sentCount int64, err
 // sendAll requests the next batch while the uploads of the previous one run.
 func (u *lfsUpload) sendAll(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	absent := make(chan client.BatchResult, lfsBatchSize)
+	absent := make(chan []client.BatchResult, lfsBatchSize/maxGroupCount)
 	group.Go(func() error {
 		defer close(absent)
 		return walkLFSObjects(u.directory, func(batch []client.Object) error { return u.queueAbsentObjects(ctx, batch, absent) })
 	})
 	for range max(u.options.UploadCount, 1) {
 		group.Go(func() error {
-			for result := range absent {
-				if err := u.send(ctx, result.Object, result.Actions[client.OperationUpload]); err != nil {
+			for results := range absent {
+				if err := u.send(ctx, results); err != nil {
 					return err
 				}
 			}
@@ -121,19 +125,28 @@ func (u *lfsUpload) sendAll(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (u *lfsUpload) queueAbsentObjects(ctx context.Context, batch []client.Object, absent chan<- client.BatchResult) error {
+// queueAbsentObjects sends to absent, in the parts that share a request, those of batch that the server lacks.
+func (u *lfsUpload) queueAbsentObjects(ctx context.Context, batch []client.Object, absent chan<- []client.BatchResult) error {
 	results, err := u.server.RequestBatch(ctx, client.OperationUpload, batch)
+	var small, large []client.BatchResult
 	for _, result := range results {
+		switch {
 		// The source keeps its copy of a purged object, which has no action.
-		if result.Error != nil && result.Error.Code != http.StatusGone {
+		case result.Error != nil && result.Error.Code != http.StatusGone:
 			return fmt.Errorf("upload LFS object %s: %s", result.OID, result.Error.Message)
-		}
-		if len(result.Actions) == 0 {
+		case len(result.Actions) == 0:
 			u.bar.IncrInt64(result.Size)
-			continue
+		case result.Size <= maxGroupedSize:
+			small = append(small, result)
+		default:
+			large = append(large, result)
 		}
+	}
+	// Few objects are spread over all uploads: a cache replica, or a repair, waits for a majority after each.
+	objectsPerGroup := min(len(small)/max(u.options.UploadCount, 1)+1, maxGroupCount)
+	for _, part := range slices.AppendSeq(slices.Collect(slices.Chunk(small, objectsPerGroup)), slices.Chunk(large, 1)) {
 		select {
-		case absent <- result:
+		case absent <- part:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -141,17 +154,52 @@ func (u *lfsUpload) queueAbsentObjects(ctx context.Context, batch []client.Objec
 	return err
 }
 
-func (u *lfsUpload) send(ctx context.Context, object client.Object, action client.Action) error {
-	path := filepath.Join(u.directory, object.OID[:2], object.OID[2:4], object.OID)
+func (u *lfsUpload) getPath(object client.Object) string {
+	return filepath.Join(u.directory, object.OID[:2], object.OID[2:4], object.OID)
+}
+
+// send uploads one object, or several small ones.
+func (u *lfsUpload) send(ctx context.Context, results []client.BatchResult) (err error) {
+	if len(results) == 1 {
+		err = u.sendObject(ctx, results[0])
+	} else {
+		err = u.sendGroup(ctx, results)
+	}
+	if err != nil {
+		return err
+	}
+	var size int64
+	for _, result := range results {
+		size += result.Size
+	}
+	u.sentCount.Add(int64(len(results)))
+	u.bar.IncrInt64(size)
+	return nil
+}
+
+func (u *lfsUpload) sendObject(ctx context.Context, result client.BatchResult) error {
+	path := u.getPath(result.Object)
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := u.server.SendObject(ctx, action, object, file); err != nil {
+	if err := u.server.SendObject(ctx, result.Actions[client.OperationUpload], result.Object, file); err != nil {
 		return fmt.Errorf("upload %s: %w", path, err)
 	}
-	u.sentCount.Add(1)
-	u.bar.IncrInt64(object.Size)
+	return nil
+}
+
+func (u *lfsUpload) sendGroup(ctx context.Context, results []client.BatchResult) (err error) {
+	objects, contents := make([]client.Object, len(results)), make([][]byte, len(results))
+	for index, result := range results {
+		objects[index] = result.Object
+		if contents[index], err = os.ReadFile(u.getPath(result.Object)); err != nil {
+			return err
+		}
+	}
+	if err := u.server.SendGroup(ctx, objects, contents); err != nil {
+		return fmt.Errorf("upload objects of %s: %w", u.directory, err)
+	}
 	return nil
 }
