@@ -42,6 +42,7 @@ func TestEveryWriteRouteObeysTheRulesOrIsExempt(t *testing.T) {
 	// None of these takes a lock or changes a ref that others see.
 	exemptBodies := map[string]string{
 		"PUT " + lfsRoot + "/objects/{oid}":                 "",
+		"POST " + lfsRoot + "/objects/group":                "",
 		"POST " + lfsRoot + "/locks/{id}/unlock":            "{}",
 		"POST " + lfsRoot + "/locks/verify":                 "{}",
 		"POST " + repositoryRoot + "/locks/release":         `{"lock_ids": ["absent"]}`,
