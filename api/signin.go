@@ -33,4 +33,6 @@ type LinkRequest struct {
 	Subject string `json:"subject"`
 	// Enables lets an offboarded user sign in again. Without it such a user is refused.
 	Enables bool `json:"enable,omitempty"`
+	// KeepsLink refuses the request if the user has another subject at the same provider.
+	KeepsLink bool `json:"keep_link,omitempty"`
 }

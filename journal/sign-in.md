@@ -14,7 +14,7 @@ and the client was already over its size target. The options below were compared
 | Groups | Equal names: whoever can name a group at the provider would get `leads`. A prefix: rules and roles would need new names | An explicit map. The account records what the provider gave, so removing a mapping ends its memberships too |
 | New accounts | For every identity: with a public issuer anyone could read `/metrics` | Only for members of a mapped group |
 
-The user code has 16 characters where RFC 8628 suggests 8. It is a hash of the secret, so 40 bits could be searched offline by someone who sees the screen.
+The user code has 16 characters and a checksum of 4, where RFC 8628 suggests 8. It is a hash of the secret, so 40 bits could be searched offline by someone who sees the screen.
 
 **A token that creates tokens** was refused before, so that nobody could outlast an expiry. A child now expires with its parent and is revoked with it. The cost is that
 a user cannot rotate a token with that token. Cluster admins stay exempt: they issue the build machines' tokens, and could create another admin anyway.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,7 +28,8 @@ func newUserLinkCommand(remote *connection) *cobra.Command {
 					return err
 				}
 			}
-			return linkUsers(command, server, rows, enables)
+			// An export may have a new employee under the name of an existing account, so its rows replace no link.
+			return linkUsers(command, server, rows, api.LinkRequest{Enables: enables, KeepsLink: len(arguments) == 0})
 		})
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) != 0 && len(arguments) != 2 {
@@ -51,15 +53,35 @@ func readLinkRows(input io.Reader) ([][]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("standard input is not lines of NAME,SUBJECT: %w", err)
 	}
-	return rows, nil
+	return rows, refuseAmbiguousRows(rows)
+}
+
+// refuseAmbiguousRows returns an error for each row that gives an earlier row's name another subject, or its subject another name.
+func refuseAmbiguousRows(rows [][]string) error {
+	subjectsByName, namesBySubject := map[string]string{}, map[string]string{}
+	var rowErrors []error
+	for _, row := range rows {
+		name, subject := strings.ToLower(strings.TrimSpace(row[0])), strings.TrimSpace(row[1])
+		if name == "" || subject == "" {
+			continue // linkUsers reports it.
+		}
+		if other := cmp.Or(subjectsByName[name], subject); other != subject {
+			rowErrors = append(rowErrors, fmt.Errorf("nobody was linked, because name %q has the subjects %q and %q", name, other, subject))
+		}
+		if other := cmp.Or(namesBySubject[subject], name); other != name {
+			rowErrors = append(rowErrors, fmt.Errorf("nobody was linked, because subject %q has the names %q and %q", subject, other, name))
+		}
+		subjectsByName[name], namesBySubject[subject] = subject, name
+	}
+	return errors.Join(rowErrors...)
 }
 
 // linkUsers continues after a refused row, such as that of an employee without an account.
-func linkUsers(command *cobra.Command, server *client.Client, rows [][]string, enables bool) error {
+func linkUsers(command *cobra.Command, server *client.Client, rows [][]string, request api.LinkRequest) error {
 	var rowErrors []error
 	for _, row := range rows {
-		name, request := strings.TrimSpace(row[0]), api.LinkRequest{Subject: strings.TrimSpace(row[1]), Enables: enables}
-		if name == "" || request.Subject == "" {
+		name := strings.TrimSpace(row[0])
+		if request.Subject = strings.TrimSpace(row[1]); name == "" || request.Subject == "" {
 			rowErrors = append(rowErrors, fmt.Errorf("row %q has an empty name or subject", row))
 			continue
 		}

@@ -15,20 +15,27 @@ import (
 // A device sign-in has the steps of RFC 8628, between the client and this server. The user code and the token both
 // derive from the client's device code, so an anonymous request stores nothing, any replica answers a poll, and
 // a poll whose reply is lost can be repeated. The user code has 80 bits: whoever sees it must not find a matching device code.
+// The server has no list of pending codes, so only the code's checksum can reveal a typing error.
 
 const (
 	deviceApprovalLifetime                   = 10 * time.Minute
 	maxApprovalsPerUser                      = 10
 	minDeviceCodeLength, maxDeviceCodeLength = 26, 128
-	userCodeLength                           = 16
+	userCodeLength, checksumLength           = 20, 4
 	secretLength                             = 26
 )
 
-var userCodePattern = regexp.MustCompile(`^[A-Z2-7]{16}$`)
+var userCodePattern = regexp.MustCompile(`^[A-Z2-7]{20}$`)
 
 func deriveText(purpose, deviceCode string) string {
 	hash := hashSecret(purpose + " " + deviceCode)
 	return base32.StdEncoding.EncodeToString(hash[:])
+}
+
+// appendChecksum returns the user code that starts with the first 80 bits of text.
+func appendChecksum(text string) string {
+	text = text[:userCodeLength-checksumLength]
+	return text + deriveText("checksum", text)[:checksumLength]
 }
 
 // parseUserCode accepts any letter case and separators, and the digits that look like letters of the alphabet.
@@ -37,6 +44,9 @@ func parseUserCode(text string) (string, error) {
 	code = strings.NewReplacer("0", "O", "1", "I", "8", "B").Replace(strings.ToUpper(code))
 	if !userCodePattern.MatchString(code) {
 		return "", api.Refusef(api.CodeInvalid, "Code %.40q is not the %d letters and digits that \"git causal login\" prints.", text, userCodeLength)
+	}
+	if code != appendChecksum(code) {
+		return "", api.Refusef(api.CodeInvalid, "Code %.40q has a typing error. Compare it with the one in your terminal.", text)
 	}
 	return code, nil
 }
@@ -89,8 +99,8 @@ func (s *Service) PollDevice(ctx context.Context, request api.DeviceSignInReques
 	if err := validateLabel(request.Label); err != nil {
 		return reply, err
 	}
-	code := deriveText("user code", request.DeviceCode)[:userCodeLength]
-	reply.UserCode = strings.Join([]string{code[:4], code[4:8], code[8:12], code[12:]}, "-")
+	code := appendChecksum(deriveText("user code", request.DeviceCode))
+	reply.UserCode = strings.Join([]string{code[:4], code[4:8], code[8:12], code[12:16], code[16:]}, "-")
 	isApproved := false
 	if err := s.database.Read(func(view *state.View) error {
 		_, isApproved = findApproval(view, code)

@@ -170,6 +170,10 @@ func (s *Service) LinkIdentity(ctx context.Context, caller state.Caller, userNam
 		if owner, isLinked := identity.UserName().Get(txn); isLinked && owner != user.Name {
 			return api.Refusef(api.CodeConflict, "Subject %q is linked to user %s.", identity.Subject, owner)
 		}
+		if request.KeepsLink && user.Identity.Issuer == issuer && user.Identity != identity {
+			return api.Refusef(api.CodeConflict,
+				"User %s is linked to subject %q, which may be another person's. To replace it, run \"causald user link NAME SUBJECT\".", user.Name, user.Identity.Subject)
+		}
 		if user.IsDisabled || user.Identity != identity {
 			auditAccount(txn, api.AuditEntry{Actor: caller.Name, Action: ActionLinkIdentity, Subject: user.Name, Detail: detail}, *user)
 		}

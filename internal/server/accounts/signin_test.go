@@ -156,7 +156,7 @@ func TestATokenCreatesNoStrongerOrLongerOne(t *testing.T) {
 		_, err := f.leader.CreateOwnToken(ctx, caller, request)
 		testcluster.RequireCode(t, err, api.CodeForbidden)
 	}
-	testcluster.RequireCode(t, f.leader.ApproveDevice(ctx, reader, strings.Repeat("A", 16)), api.CodeForbidden)
+	testcluster.RequireCode(t, f.leader.ApproveDevice(ctx, reader, "AAAAAAAAAAAAAAAA32D6"), api.CodeForbidden)
 
 	_, err := f.leader.RevokeToken(ctx, f.admin, "alice", alice.TokenID)
 	require.NoError(t, err)
@@ -216,6 +216,7 @@ func TestAnApprovalGivesOneTokenToOneDeviceUntilItExpires(t *testing.T) {
 		require.Empty(t, pending.Token)
 		require.Len(t, f.log.commands, commandCount, "an anonymous request writes nothing")
 		testcluster.RequireCode(t, f.leader.ApproveDevice(ctx, session, "ABCD"), api.CodeInvalid)
+		require.ErrorContains(t, f.leader.ApproveDevice(ctx, session, "QWER-TYUI-ASDF-GHJK-ZXCV"), "typing error")
 		require.NoError(t, f.leader.ApproveDevice(ctx, session, " "+strings.ToLower(strings.ReplaceAll(pending.UserCode, "-", " "))))
 		testcluster.RequireCode(t, f.leader.ApproveDevice(ctx, f.admin, pending.UserCode), api.CodeConflict)
 		require.Empty(t, pollDevice(lateRequest).Token)

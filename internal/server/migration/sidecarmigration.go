@@ -136,6 +136,7 @@ func transferLock(current *evaluation.Session, id state.FileID, sidecar state.Fi
 		}
 		owner.Path, owner.Lock, owner.ReleasedLockID = ownerCheck.Record.Path, sidecar.Lock, ""
 		current.WriteRecord(ownerID, owner)
+		current.Txn.LogLockChange(ownerID, &owner, api.LockActionGrant, migrationActor)
 	case owner.Lock.Holder != sidecar.Lock.Holder:
 		reason := "an asset and its sidecars have one lock, and " + owner.Lock.Holder + " holds " + explain.FormatName(owner.Path)
 		current.Keys.ForcedRelease(sidecar.Lock.ID).Put(current.Txn, state.ForcedRelease{Actor: migrationActor, Reason: reason})

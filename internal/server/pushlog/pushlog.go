@@ -83,7 +83,7 @@ func ReadPage(view *state.View, keys state.RepositoryKeys, query Query) (page ap
 		page.NextCursor = formatCursor(view.GetEpoch(), position)
 		page.Entries = append(page.Entries, api.PushLogEntry{
 			Cursor: page.NextCursor, Time: record.Time.UTC(), User: record.User, Kind: record.Kind,
-			Ref: record.Ref, Before: record.Before.String(), After: record.After.String(),
+			Ref: api.EncodePath(record.Ref), Before: record.Before.String(), After: record.After.String(),
 		})
 	}
 	return page, nil

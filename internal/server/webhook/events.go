@@ -62,7 +62,7 @@ func getLaterPosition(first, second state.LogPosition) state.LogPosition {
 
 func convertPush(record state.PushRecord) api.WebhookMessage {
 	return api.WebhookMessage{
-		Type: api.WebhookEventPush, Time: record.Time.UTC(), Ref: record.Ref, Before: record.Before.String(), After: record.After.String(),
+		Type: api.WebhookEventPush, Time: record.Time.UTC(), Ref: api.EncodePath(record.Ref), Before: record.Before.String(), After: record.After.String(),
 		Pusher: api.Owner{Name: record.User}, Kind: record.Kind,
 	}
 }

@@ -27,11 +27,16 @@ type delivery struct {
 // readPage returns the next messages for hook, whose delivery has reached progress. They have at most maxEventCount events.
 func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, progress state.WebhookProgress, maxEventCount int) (page []delivery, hasMore bool) {
 	sources, formatID := listSources(view, keys, hook, progress), newIDFormatter(view)
-	next := delivery{epoch: view.GetEpoch(), cursors: progress.Cursors}
-	next.message = api.WebhookMessage{Repository: string(keys), Time: time.Now().UTC().Truncate(time.Second)}
-	if progress.Epoch != next.epoch {
-		next.message.Type, next.message.ID = api.WebhookEventRewind, fmt.Sprintf("rewind_%s_%d_%d", keys, hook.ID, next.epoch)
-		return []delivery{next}, true
+	next := delivery{epoch: progress.Epoch, cursors: progress.Cursors}
+	now := time.Now().UTC().Truncate(time.Second)
+	next.message = api.WebhookMessage{Repository: string(keys), Time: now}
+	// A recovery can undo an event that is still pending. So the rewind follows every event up to
+	// lastSequence, and a receiver that reads the state at the rewind gets no undone event afterwards.
+	needsRewind, lastSequence := progress.Epoch != view.GetEpoch(), uint64(0)
+	if needsRewind {
+		for ended := range state.EndedEpochs.Scan(view) {
+			lastSequence = ended.LastSequence
+		}
 	}
 	if index := slices.IndexFunc(sources, source.hasGap); index >= 0 {
 		lost := sources[index]
@@ -41,6 +46,9 @@ func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, p
 	}
 	eventCount, textSize := 0, 0
 	for position, event := range mergeSources(sources) {
+		if needsRewind && position.Sequence > lastSequence {
+			break
+		}
 		if eventCount++; eventCount > maxEventCount || textSize > maxPageTextSize {
 			return page, true
 		}
@@ -58,7 +66,14 @@ func readPage(view *state.View, keys state.RepositoryKeys, hook state.Webhook, p
 		next.message, next.cursors[slices.Index(api.WebhookEvents, event.Type)] = event, position
 		page = append(page, next)
 	}
-	return page, false
+	if needsRewind {
+		next.epoch = view.GetEpoch()
+		next.message = api.WebhookMessage{
+			Type: api.WebhookEventRewind, ID: fmt.Sprintf("rewind_%s_%d_%d", keys, hook.ID, next.epoch), Repository: string(keys), Time: now,
+		}
+		page = append(page, next)
+	}
+	return page, needsRewind
 }
 
 // measureText returns the size of the fields of one event whose length users choose.

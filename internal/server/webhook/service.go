@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/server/background"
@@ -127,6 +128,10 @@ func newWebhook(body api.AddWebhookRequest) (hook state.Webhook, _ error) {
 	parsed, err := url.Parse(hook.URL)
 	if err != nil || len(hook.URL) > MaxURLLength || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
 		return hook, api.Refusef(api.CodeInvalid, "A webhook's URL must be valid, start with http:// or https:// and a host, and have at most %d bytes.", MaxURLLength)
+	}
+	// url.Parse accepts both. A "#" cuts off the rest of a password or a query, and a space in a query splits the request line.
+	if strings.Contains(hook.URL, "#") || strings.ContainsFunc(hook.URL, unicode.IsSpace) {
+		return hook, api.Refusef(api.CodeInvalid, "A webhook's URL cannot contain white space or \"#\". Write a space as %%20, and \"#\" as %%23.")
 	}
 	if port, err := strconv.ParseUint(cmp.Or(parsed.Port(), "80"), 10, 16); err != nil || port == 0 {
 		return hook, api.Refusef(api.CodeInvalid, "The port of a webhook's URL must be from 1 to 65535.")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/pushlog"
 	"causal.example/causal/internal/server/repo/repotest"
 	"causal.example/causal/internal/server/webhook"
 	"causal.example/causal/internal/server/withdrawal"
@@ -52,6 +53,18 @@ func TestEachReceiverGetsItsEventsInCommitOrder(t *testing.T) {
 	)
 	first := pushes.listMessages()[0]
 	require.Equal(t, []string{repotest.Repository, strings.Repeat("0", 40), edit.String()}, []string{first.Repository, first.Before, first.After})
+}
+
+func TestARefNameThatIsNotUTF8IsQuotedAsInThePushLog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	pushes := f.addReceiver(api.WebhookEventPush)
+	f.PushFiles("caf\xe9", f.base, files{"notes.txt": "1"})
+	const expected = `"refs/heads/caf\xe9"`
+	pushes.requireEvents("alice push " + expected)
+	page, _, err := pushlog.List(t.Context(), f.Evaluator, adminRequest, pushlog.Query{Limit: 1, IsNewest: true})
+	require.NoError(t, err)
+	require.Equal(t, expected, page.Entries[0].Ref)
 }
 
 // The request is staged, and its events take several pages.
@@ -172,7 +185,8 @@ func TestBadInputAndOtherRolesChangeNothing(t *testing.T) {
 	ctx, writer, sequence := t.Context(), repotest.NewRequest("bob"), f.Database.GetSequence()
 	getCode := func(_ any, err error) api.Code { return api.GetCode(err) }
 	for _, address := range []string{"", "localhost/hook", "ftp://localhost", "http://", "http://:80", "http://localhost:0", "http://localhost:99999",
-		"http://local host", "http://localhost/\n?", valid.URL + "/" + strings.Repeat("x", webhook.MaxURLLength)} {
+		"http://local host", "http://localhost/\n?", valid.URL + "?job=My Game", valid.URL + "?token=a#b",
+		valid.URL + "/" + strings.Repeat("x", webhook.MaxURLLength)} {
 		require.Equal(t, api.CodeInvalid, getCode(f.Webhooks.Add(ctx, adminRequest, api.AddWebhookRequest{URL: address})), address)
 	}
 	require.Equal(t, api.CodeInvalid, getCode(f.Webhooks.Add(ctx, adminRequest, api.AddWebhookRequest{URL: valid.URL, Events: []api.WebhookEvent{"gap"}})))

@@ -222,6 +222,19 @@ func TestLoginGivesGitATokenThatOutlastsTheProvider(t *testing.T) {
 		"dora revoke_token", "dora create_token", "dora create_token", "dora create_token", "admin revoke_token", "dora create_token", "dora sign_in",
 	}, actions)
 
+	// A third computer's settings decide under which key Git looks for the token.
+	configured := newShellWithoutCredentials(t)
+	configured.RunGit("config", "--global", "credential.useHttpPath", "true")
+	configured.RunExpectingFailure("the URL must name it", "git", "causal", "login", "--no-browser", s.balancerURL)
+	for _, userName := range []string{"someone", "Dora"} {
+		configured.RunGit("config", "--global", "credential.username", userName)
+		outputPath, wait = s.startCommand(configured, "git-causal", "login", "--no-browser", s.GetURL("c"))
+		b.confirmPrintedCode(outputPath)
+		require.NoError(t, wait(false))
+		require.Equal(t, userName == "someone", strings.Contains(configured.ReadFile(outputPath), "while credential.username names"))
+	}
+	configured.RunGit("ls-remote", s.GetURL("c"))
+
 	stopProvider()
 	dora.RunGit("lfs", "unlock", mapPath)
 	reader.RunGit("fetch")
@@ -238,7 +251,7 @@ func TestPagesRefuseEveryActionOfAReadOnlyToken(t *testing.T) {
 	cluster := testcluster.GetShared(t)
 	s := newStudio(t, cluster, cluster.NewRepository())
 	form := url.Values{
-		"id": {s.lockPaths("alice", "main", mapPath)[0].ID}, "path": {mapPath}, "reason": {"test"}, "code": {strings.Repeat("A", 16)},
+		"id": {s.lockPaths("alice", "main", mapPath)[0].ID}, "path": {mapPath}, "reason": {"test"}, "code": {"AAAAAAAAAAAAAAAA32D6"},
 	}
 	token, err := s.NewClient("admin", "a").CreateToken(t.Context(), "admin", api.CreateTokenRequest{IsReadOnly: true})
 	require.NoError(t, err)
@@ -272,6 +285,15 @@ func TestLinksGroupsAndOffboardingDecideWhoSignsInAlsoAfterARestore(t *testing.T
 	b.requireTextContains("main", "not linked to your identity", `"subject-1"`)
 	s.admin.WriteFile("links.csv", "\ufeffAlice,subject-1\r\nnobody,subject-9\r\nbob, subject-2\r\n")
 	s.admin.RunExpectingFailure("Users linked: 2", "sh", "-c", "causald user link <links.csv")
+	// No export gives an account to a second person of the same name.
+	for rows, expectedText := range map[string]string{
+		"alice,subject-7\n":                  `is linked to subject "subject-1"`,
+		"carol,subject-7\nCarol,subject-8\n": `name "carol" has the subjects`,
+		"carol,subject-7\nadmin,subject-7\n": `subject "subject-7" has the names`,
+	} {
+		s.admin.WriteFile("links.csv", rows)
+		s.admin.RunExpectingFailure(expectedText, "sh", "-c", "causald user link <links.csv")
+	}
 	b.signInAtProvider(http.StatusOK, pageURL, "subject-1", "renamed", "Studio Artists")
 	require.Equal(t, pageURL, b.evaluateScript("location.href"))
 	b.requireTextContains(".account", "alice")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"os"
@@ -72,18 +73,30 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 		if reply, err = waitForToken(ctx, server, request); err != nil {
 			return err
 		}
-		credentials := remote.Credentials{User: reply.User, Token: reply.Token.Secret}
-		if err := origin.StoreLogin(ctx, credentials); err != nil {
+		if err := storeToken(ctx, origin, remote.Credentials{User: reply.User, Token: reply.Token.Secret}, a.Printer); err != nil {
 			return err
-		}
-		if found, _ := origin.FindCredentials(ctx, remote.Credentials{User: reply.User}, false); found != credentials {
-			notice.NotifyInfo(a.Printer, "Another token takes precedence. Remove it from "+remote.TokenVariable+", the remote's URL or http.extraHeader.")
 		}
 		return output.PrintResult(a.Printer, result{reply.User, reply.Token.ExpiresAt}, func(w *output.TextWriter, signedIn result) {
 			w.Printf("You are signed in as %s until %s.", signedIn.User, signedIn.ExpiresAt.Local().Format(time.DateOnly))
 		})
 	}
 	return command
+}
+
+// storeToken stores credentials under the spelling of their user that Git asks for, or names the setting that hides them.
+func storeToken(ctx context.Context, origin *remote.Remote, credentials remote.Credentials, reporter notice.Reporter) error {
+	if user, source := origin.FindRequiredUser(ctx); strings.ToLower(user) == credentials.User {
+		credentials.User = user
+	} else if user != "" {
+		notice.NotifyInfo(reporter, fmt.Sprintf("Git will not use this token while %s names the user %q. Change that to %q.", source, user, credentials.User))
+	}
+	if err := origin.StoreLogin(ctx, credentials); err != nil {
+		return err
+	}
+	if found, _ := origin.FindCredentials(ctx, remote.Credentials{User: credentials.User}, false); found != credentials {
+		notice.NotifyInfo(reporter, "Another token takes precedence. Remove it from "+remote.TokenVariable+", the remote's URL or http.extraHeader.")
+	}
+	return nil
 }
 
 // openRemote returns the remote that arguments name, or that of the current clone.
@@ -104,6 +117,9 @@ func openRemote(ctx context.Context, arguments []string) (*remote.Remote, error)
 	if parsed, parseErr := url.Parse(arguments[0]); errors.Is(err, remote.ErrInvalidURL) && parseErr == nil {
 		// A token is valid for the whole server, so a URL without a repository takes any name.
 		origin, err = remote.New(ctx, git, config, parsed.JoinPath("any.git").String())
+		if err == nil && origin.StoresTokensByPath(ctx) {
+			return nil, advice.Refuse(refusal.CodeUsage, "Cannot sign in: credential.useHttpPath makes Git store a token for one repository, so the URL must name it.")
+		}
 	}
 	if errors.Is(err, remote.ErrInvalidURL) {
 		err = advice.Refuse(refusal.CodeUsage, "Cannot sign in: "+err.Error()+".")
