@@ -115,6 +115,7 @@ and the slowest release took 0.23 s.
 
 Commit 847c2cd ran `--duration 400s --rate-factor 4 --seed 1207` with 10 faults and no violation. The slowest of 1,453 refusals at a cut-off replica took 0.61 s.
 Commit 1e3c661 had the same faults with seed 1208, and no violation.
+One such run of 400 s had two power losses of one replica and two of all, a lost disk, a pause, and two symmetric and two one-way partitions. 3,801 files were linearizable, and the slowest of 59,220 releases took 0.29 s.
 
 ## At studio scale, and with five voters
 
