@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/gitstore"
@@ -343,6 +344,41 @@ func TestReplicaDoesNotConfirmGitObjectsThatARunningPruneDrops(t *testing.T) {
 	require.Equal(t, 3, prunedCount, "pruned count")
 	require.NoError(t, replicate(t.Context()))
 	require.True(t, cluster.B.GetGit().HasObject(tip), "b has the commit")
+}
+
+func TestPruneDuringReplicationIsNoLossOfTheMajority(t *testing.T) {
+	t.Parallel()
+	for name, prunesSource := range map[string]bool{"peer": false, "peer and source": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t)
+			cluster.C.IsCutOff.Store(true)
+			base := cluster.A.PushSmall(objecttest.MainRef, oid.Zero)
+			tip, _ := cluster.A.CreateCommit(base)
+			result := make(chan error, 1)
+			prune := func(replica *testReplica, raiseEpoch func(context.Context) error) {
+				prunedCount, err := replica.PruneGit(t.Context(), objecttest.Repository, 0, raiseEpoch)
+				require.NoError(t, err)
+				require.Equal(t, 3, prunedCount, "pruned count")
+			}
+			// b pulls tip after its prune has begun, and before that prune selects its packs.
+			prune(cluster.B, func(context.Context) error {
+				go func() {
+					result <- cluster.A.ReplicateGit(t.Context(), objecttest.Repository, []oid.ID{tip}, []oid.ID{base})
+				}()
+				objecttest.WaitUntil(t, "b has tip", func() bool { return cluster.B.GetGit().HasObject(tip) })
+				if prunesSource {
+					prune(cluster.A, func(context.Context) error { return nil })
+				}
+				return nil
+			})
+			if prunesSource {
+				require.Equal(t, api.CodeMissingObject, api.GetCode(<-result))
+				return
+			}
+			require.NoError(t, <-result)
+			require.True(t, cluster.B.GetGit().HasObject(tip), "b has the commit")
+		})
+	}
 }
 
 func TestTipThatOnlyASilentMemberMayHaveMakesTheListStale(t *testing.T) {

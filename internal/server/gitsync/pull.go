@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/peer"
@@ -63,7 +64,7 @@ type gitRequest struct {
 
 // ReplicateGit returns once this replica and a majority of the voters have
 // wants, with all that they reach, durably. The local store must have them
-// already. haves are accepted commits that the peers probably have.
+// already: if a prune drops them, the error is a refusal. haves are accepted commits that the peers probably have.
 //
 // As with ConfirmLFS, the result holds for the GC epoch read before the call.
 func (r *Replicator) ReplicateGit(ctx context.Context, name string, wants, haves []oid.ID) error {
@@ -77,12 +78,26 @@ func (r *Replicator) ReplicateGit(ctx context.Context, name string, wants, haves
 		return peerset.ErrQuorumLost
 	}
 	if err := repository.confirmObjects(ctx, wants); err != nil {
-		return err
+		return refusePrunedObject(err)
 	}
 	ctx, cancel := r.peers.CancelOnQuorumLoss(ctx)
 	defer cancel()
 	request := gitRequest{Repository: name, Wants: wants, Haves: haves}
-	return r.callMajority(ctx, current, current.CountVoters(r.name), pathReplicateGit, request)
+	if err = r.callMajority(ctx, current, current.CountVoters(r.name), pathReplicateGit, request); err == nil {
+		return nil
+	}
+	// The peers also fail if a prune here has dropped wants, which says nothing about the majority.
+	if localErr := repository.confirmObjects(ctx, wants); errors.Is(localErr, gitstore.ErrMissingObject) {
+		return refusePrunedObject(localErr)
+	}
+	return err
+}
+
+func refusePrunedObject(err error) error {
+	if !errors.Is(err, gitstore.ErrMissingObject) {
+		return err
+	}
+	return api.Refusef(api.CodeMissingObject, "A garbage collection has deleted the objects of this push (%v). Nothing was changed.\nPush again.", err)
 }
 
 // callMajority calls path on the voting peers until their successes and voterCount add up to a majority.
@@ -116,17 +131,26 @@ func (r *Replicator) handleReplicateGit(ctx context.Context, callerName string, 
 	if _, err := r.ingester.listUnreceived(ctx, repository, request.Haves, false); err != nil {
 		return struct{}{}, err
 	}
-	err = r.runPull(ctx, repository, 1, func(ctx context.Context) error {
+	if err = r.pullDurably(ctx, repository, peers[callerIndex], request); errors.Is(err, gitstore.ErrMissingObject) {
+		// A prune has dropped the pulled objects, and has ended.
+		err = r.pullDurably(ctx, repository, peers[callerIndex], request)
+	}
+	return struct{}{}, err
+}
+
+// pullDurably fetches the wants of request from source, and confirms them.
+func (r *Replicator) pullDurably(ctx context.Context, repository *gitRepository, source peer.Address, request gitRequest) error {
+	err := r.runPull(ctx, repository, 1, func(ctx context.Context) error {
 		haves := request.Haves
 		if len(haves) == 0 || len(repository.listAbsent(haves)) > 0 {
 			haves = r.listHaves(ctx, repository)
 		}
-		return r.pullPack(ctx, repository, peers[callerIndex], request.Wants, haves)
+		return r.pullPack(ctx, repository, source, request.Wants, haves)
 	})
 	if err != nil {
-		return struct{}{}, err
+		return err
 	}
-	return struct{}{}, repository.confirmObjects(ctx, request.Wants)
+	return repository.confirmObjects(ctx, request.Wants)
 }
 
 // confirmObjects checks that ids are present and makes them durable. It waits for
