@@ -4,6 +4,9 @@ Blender runs no timer in background mode, so wait_until calls the add-on's. It a
 flag in a saved file. So the first edit, which later steps must load as unmodified, is saved without it.
 """
 
+import resource
+import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -15,7 +18,7 @@ import bpy
 sys.path.insert(0, str(Path(__file__).parent))
 addon_utils.enable("causal", default_set=True)
 
-from causal import poll_session  # noqa: E402
+from causal import handle_save_start, poll_session  # noqa: E402
 from causal.interface import format_commands, session  # noqa: E402
 from causal.session import OUTDATED_MESSAGE  # noqa: E402
 
@@ -60,6 +63,23 @@ def list_objects() -> list[str]:
 def list_saved_objects(path: Path) -> list[str]:
     with bpy.data.libraries.load(str(path)) as (source, _destination):
         return sorted(source.objects)
+
+
+def paint_image() -> bpy.types.Image:
+    image = bpy.data.images.new("Paint", 1, 1)
+    image.pixels[0] = 0.5
+    return image
+
+
+def prepare_save_without_disk_space() -> None:
+    """Runs the handler that precedes a save, during which no file can grow beyond 100 bytes."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100, limits[1]))
+    try:
+        handle_save_start()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 def create_file(path: Path) -> None:
@@ -110,7 +130,13 @@ def wait_and_catch_up(path: Path) -> None:
     bpy.ops.causal.lock()
     expect_state("held")
     assert "alice" in session.messages[-1]
-    bpy.ops.causal.run_remedy(key=next(key for key in map(format_commands, session.list_remedies()) if "--wait" in key))
+    wait_key = next(key for key in map(format_commands, session.list_remedies()) if "--wait" in key)
+    subprocess.run(["git", "switch", "--quiet", "--create", "lighting"], check=True)
+    expect_refusal(lambda: bpy.ops.causal.run_remedy(key=wait_key), "no longer applies")
+    subprocess.run(["git", "switch", "--quiet", "main"], check=True)
+    bpy.ops.causal.lock()
+    expect_state("held")
+    bpy.ops.causal.run_remedy(key=wait_key)
     assert session.describe_state() == "Waiting for the lock"  # The operator has returned, and alice submits only once bob waits.
     expect_state("locked")
 
@@ -120,9 +146,19 @@ def wait_and_catch_up(path: Path) -> None:
     caught_up_content = path.read_bytes()
     bpy.ops.wm.save_mainfile()
     assert path.read_bytes() == caught_up_content
+
+    # That also holds if the backup of the newer file fails, whether the save then fails or succeeds.
+    prepare_save_without_disk_space()
+    poll_session()
+    assert path.read_bytes() == caught_up_content
+    prepare_save_without_disk_space()
+    path.write_bytes(b"saved")
+    session.finish_save(path)
+    assert (path.read_bytes(), path.with_suffix(".unsaved-2.blend").read_bytes()) == (caught_up_content, b"saved")
+    path.with_suffix(".unsaved-2.blend").unlink()
+
     add_object("Second sketch")
-    image = bpy.data.images.new("Paint", 1, 1)
-    image.pixels[0] = 0.5
+    image = paint_image()
     expect_refusal(bpy.ops.causal.reload, "Paint")
     bpy.data.images.remove(image)
     bpy.ops.causal.reload()
@@ -132,6 +168,11 @@ def wait_and_catch_up(path: Path) -> None:
 
     expect_state("locked")
     add_object("Lamps")
+    image = paint_image()
+    image.pack()
+    image.pixels[0] = 1.0
+    expect_refusal(lambda: bpy.ops.causal.submit(message="Omit the paint"), "Paint")
+    bpy.data.images.remove(image)
     bpy.ops.causal.submit(message="Add lamps")
     expect_state("unlocked")
 

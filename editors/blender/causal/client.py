@@ -62,15 +62,20 @@ def find_working_copy(path: Path) -> Path | None:
     In any other clone, the first command of git-causal would sign in to the remote and change the configuration.
     """
     root = next((parent for parent in path.parents if (parent / ".git").exists()), None)
-    if root is None:
-        return None
+    return root if root is not None and query_git(root, "config", "causal.replica") else None
+
+
+def read_head(root: Path) -> bytes:
+    """Returns a value that identifies the working copy at root, its branch and its commit."""
+    return query_git(root, "rev-parse", "--show-toplevel", "HEAD", "--symbolic-full-name", "HEAD")
+
+
+def query_git(root: Path, *arguments: str) -> bytes:
+    """Returns the standard output of a local Git command, which is empty if Git cannot run."""
     try:
-        query = subprocess.run(
-            ["git", "config", "causal.replica"], cwd=root, capture_output=True, creationflags=CREATION_FLAGS, check=False
-        )
+        return subprocess.run(["git", *arguments], cwd=root, capture_output=True, creationflags=CREATION_FLAGS, check=False).stdout
     except OSError:
-        return None
-    return root if query.returncode == 0 else None
+        return b""
 
 
 class Job:
@@ -82,7 +87,7 @@ class Job:
     def __init__(self, program: str, root: Path, commands: Sequence[Command]) -> None:
         self.commands = commands
         self._program = program
-        self._root = root
+        self.root = root
         self._remaining_commands = list(commands)
         self._notices: list[dict[str, Any]] = []
         self._process: subprocess.Popen[bytes] | None = None
@@ -115,7 +120,7 @@ class Job:
         try:
             self._process = subprocess.Popen(
                 arguments,
-                cwd=self._root,
+                cwd=self.root,
                 # A prompt or an editor would wait for a terminal that Blender lacks.
                 env={**os.environ, "GIT_TERMINAL_PROMPT": "0", "GIT_EDITOR": "true"},
                 stdin=subprocess.DEVNULL,

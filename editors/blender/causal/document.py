@@ -4,6 +4,7 @@ import itertools
 import shutil
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 import bpy
 
@@ -12,7 +13,15 @@ Signature = tuple[int, int] | None
 
 
 class UnsavedImagesError(Exception):
-    """Blender has painted images that a copy of the .blend file would not contain."""
+    """Blender has painted images that a saved .blend file would not contain."""
+
+
+class Backup(NamedTuple):
+    """The newer file during a save. path is in directory, unless the file could not be copied there."""
+
+    directory: tempfile.TemporaryDirectory[str] | None
+    path: Path
+    signature: Signature
 
 
 def read_signature(path: Path) -> Signature:
@@ -27,6 +36,11 @@ def list_unsaved_images() -> list[str]:
     return [image.name for image in bpy.data.images if image.is_dirty]
 
 
+def refuse_unsaved_images(consequence: str) -> None:
+    if images := list_unsaved_images():
+        raise UnsavedImagesError(f"Save or pack these images first, or {consequence}: {', '.join(images)}")
+
+
 def has_unsaved_work() -> bool:
     return bool(bpy.data.is_dirty or list_unsaved_images())
 
@@ -37,8 +51,8 @@ class Document:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._loaded_signature = read_signature(path)
-        # Between prepare_save and finish_save of an outdated document: a copy of the newer file, and that file's signature.
-        self._backup: tuple[tempfile.TemporaryDirectory[str], Signature] | None = None
+        # Set between prepare_save and restore_backup, if the document is outdated.
+        self._backup: Backup | None = None
 
     def is_outdated(self) -> bool:
         """Reports whether another program, such as a catch-up, has replaced or removed the file since Blender read it."""
@@ -46,8 +60,7 @@ class Document:
 
     def reload(self) -> Path | None:
         """Loads the file again. Unsaved work is first written to a copy, whose path is returned."""
-        if images := list_unsaved_images():
-            raise UnsavedImagesError(f"Save these images first, or the reload would discard their changes: {', '.join(images)}")
+        refuse_unsaved_images("the reload would discard their changes")
         copy_path = None
         if bpy.data.is_dirty:
             copy_path = self._choose_copy_path()
@@ -57,30 +70,40 @@ class Document:
 
     def prepare_save(self) -> None:
         """Backs up a newer file before a save. A handler can neither cancel the save nor, in Blender 3.4, learn its target."""
-        self._backup = None
-        if self.is_outdated() and self.path.exists():
+        self.restore_backup()
+        if not self.is_outdated() or not self.path.exists():
+            return
+        signature = read_signature(self.path)
+        try:
             directory = tempfile.TemporaryDirectory(prefix="causal-")
-            self._backup = directory, read_signature(self.path)
-            shutil.copy2(self.path, Path(directory.name, self.path.name))
+            self._backup = Backup(directory, Path(shutil.copy2(self.path, directory.name)), signature)
+        except OSError:
+            # A rename needs no disk space. It is the second choice, because a crash during the save leaves path absent.
+            self._backup = Backup(None, self.path.rename(self._choose_copy_path("newer")), signature)
 
     def finish_save(self) -> Path | None:
-        """If the save has replaced a newer file, moves it to a copy, restores that file and returns the copy's path.
+        """Follows a save to path, or of a copy. It returns the result of restore_backup."""
+        if self._backup is None:
+            self._loaded_signature = read_signature(self.path) or self._loaded_signature
+        return self.restore_backup()
+
+    def restore_backup(self) -> Path | None:
+        """If a save has replaced a newer file, moves the save to a copy, restores that file and returns the copy's path.
 
         The holder of the lock could otherwise submit an edit of the old version, which would undo the newer edit.
         """
         backup, self._backup = self._backup, None
         if backup is None:
-            self._loaded_signature = read_signature(self.path) or self._loaded_signature
             return None
-        directory, newer_signature = backup
-        with directory:
-            if read_signature(self.path) == newer_signature:
-                return None
-            copy_path = self.path.rename(self._choose_copy_path())
-            shutil.move(Path(directory.name, self.path.name), self.path)
+        copy_path = None
+        if read_signature(self.path) != backup.signature:
+            copy_path = self.path.rename(self._choose_copy_path()) if self.path.exists() else None
+            shutil.move(backup.path, self.path)
+        if backup.directory is not None:
+            backup.directory.cleanup()
         return copy_path
 
-    def _choose_copy_path(self) -> Path:
+    def _choose_copy_path(self, label: str = "unsaved") -> Path:
         """Returns an unused path beside the file, where its relative references stay valid."""
-        paths = (self.path.with_name(f"{self.path.stem}.unsaved-{number}.blend") for number in itertools.count(1))
+        paths = (self.path.with_name(f"{self.path.stem}.{label}-{number}.blend") for number in itertools.count(1))
         return next(path for path in paths if not path.exists())

@@ -7,7 +7,7 @@ from typing import Any
 import bpy
 
 from .client import Remedy
-from .document import UnsavedImagesError, has_unsaved_work
+from .document import UnsavedImagesError, has_unsaved_work, refuse_unsaved_images
 from .session import OUTDATED_MESSAGE, Session
 
 LINE_WIDTH = 48
@@ -83,11 +83,12 @@ class SubmitOperator(SessionOperator):
             return self.refuse("Describe your edit in the message.")
         if session.document is not None and session.document.is_outdated():
             return self.refuse(OUTDATED_MESSAGE)
-        if bpy.data.is_dirty:
-            try:
+        try:
+            refuse_unsaved_images("the submit would omit their changes")
+            if bpy.data.is_dirty:
                 bpy.ops.wm.save_mainfile()
-            except RuntimeError as error:
-                return self.refuse(str(error))
+        except (UnsavedImagesError, RuntimeError) as error:
+            return self.refuse(str(error))
         options = ["--keep-locks"] if self.keep_lock else []
         session.start_action([session.build_command("submit", f"--message={self.message}", *options)])
         return {"FINISHED"}
@@ -153,6 +154,7 @@ class RemedyOperator(SessionOperator):
             self.layout.prop(self, "value", text=remedy.placeholders[0])
 
     def execute(self, _context: Any) -> set[str]:
+        session.discard_outdated_remedies()
         remedy = self.find_remedy()
         if remedy is None:
             return self.refuse("The file's state has changed, and this remedy no longer applies.")

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from .client import CAUSAL_PREFIX, Command, Job, Remedy, Result, find_working_copy
+from .client import CAUSAL_PREFIX, Command, Job, Remedy, Result, find_working_copy, read_head
 from .document import Document, has_unsaved_work
 
 STATUS_INTERVAL_SECONDS = 60.0
@@ -40,6 +40,8 @@ class Session:
         # The text and the remedies of the last action, and of the notices since.
         self.messages: list[str] = []
         self.remedies: list[Remedy] = []
+        # The result of read_head when remedies and report were received.
+        self._remedy_head = b""
         # The text of the last alert about the file's state, until editing is safe.
         self.warning = ""
         self.action: Job | None = None
@@ -55,6 +57,8 @@ class Session:
 
     def open_file(self, path: Path | None) -> None:
         """Follows path, which Blender has just loaded. It is None for a file that was never saved."""
+        if self.document is not None:
+            self.document.restore_backup()
         if self.document is None or path != self.document.path:
             self.messages, self.remedies = [], []
             if self.is_waiting():
@@ -131,6 +135,13 @@ class Session:
             remedies.append(Remedy(labels.get(self.get_state(), "Make the file editable"), commands))
         return remedies
 
+    def discard_outdated_remedies(self) -> None:
+        """Discards the remedies of another branch, commit or working copy. Here they could publish or reset other work."""
+        head = read_head(self.root) if self.root else b""
+        if head != self._remedy_head:
+            self.remedies, self.report, self._remedy_head = [], None, head
+            self.request_status()
+
     def reload(self) -> None:
         assert self.document is not None
         if copy_path := self.document.reload():
@@ -138,8 +149,11 @@ class Session:
 
     def poll_jobs(self) -> None:
         """Handles finished jobs and starts a due query. It never waits."""
+        if self.document is not None:
+            self.document.restore_backup()  # No handler follows a save that has failed.
         if self.action is not None:
             if result := self.action.poll_result():
+                self._remedy_head = read_head(self.action.root)
                 self.action = None
                 self._finish_action(result)
             return
@@ -150,6 +164,8 @@ class Session:
             self._query = Job(self._get_program(), self.root, [self.build_command("status")])
         if self._query is not None and (result := self._query.poll_result()):
             self._query, self._next_query_time = None, time.monotonic() + STATUS_INTERVAL_SECONDS
+            if (head := read_head(self.root)) != self._remedy_head:
+                self.remedies, self._remedy_head = [], head
             self._finish_query(result)
 
     def _watch_document(self, document: Document) -> None:
