@@ -27,7 +27,6 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
-	"causal.example/causal/internal/git/gitcli"
 )
 
 // facts describe a tracked regular file.
@@ -110,7 +109,7 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 		}
 		// Decoding a large index costs more than the rest of a lock, so that waits for a command that needs the index anyway.
 		_, snapshotError := os.Stat(getSnapshotPath(repo))
-		if snapshotError == nil && len(releasedPaths) == 0 && !repo.Index.IsDecoded() || !gitcli.IsTrue(cmp.Or(os.Getenv("GIT_OPTIONAL_LOCKS"), "true")) {
+		if snapshotError == nil && len(releasedPaths) == 0 && !repo.Index.IsDecoded() || !snapshot.AllowsOptionalLocks() {
 			return nil
 		}
 		isChanged, err := correctChangedEntries(ctx, repo, current)

@@ -15,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/cli/user/checkout"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/gittest"
 )
 
@@ -287,4 +289,29 @@ func TestNoModeChangeHidesAnEditFromGit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestScanRevealsAnEditInTheSecondOfTheModeChangeToGit(t *testing.T) {
+	c := newTestClone(t, "a.psd")
+	c.WriteFile("a.psd", "v1")
+	require.NoError(t, os.Chtimes(c.GetPath("a.psd"), time.Time{}, time.Now().Add(-time.Hour)))
+	c.push()
+	save := c.prepareSave("a.psd", "v2", saveKeepingTime)
+	c.expectReadOnly("a.psd")
+	require.NoError(t, save())
+	// The entry gets another ctime in the second of the save, so that the test does not depend on timing.
+	info, err := os.Lstat(c.GetPath("a.psd"))
+	require.NoError(t, err)
+	repo := c.open()
+	index, err := repo.Index.Read()
+	require.NoError(t, err)
+	entry := index.Find("a.psd")
+	entry.Stat.Changed = gitindex.NewStat(info).Changed
+	entry.Stat.Changed.Nanoseconds = entry.Stat.Changed.Nanoseconds%999_999_999 + 1
+	require.NoError(t, snapshot.UpdateIndex(t.Context(), repo, []gitindex.Entry{entry}, oid.Zero))
+
+	_, err = snapshot.ListChanges(t.Context(), c.open())
+
+	require.NoError(t, err)
+	require.Equal(t, "a.psd", c.Run("diff", "--name-only"))
 }

@@ -1,12 +1,15 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
+	"os"
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -50,6 +53,41 @@ func RefreshEntries(ctx context.Context, repo *gitrepo.Repository, paths []strin
 		return editedPaths, err
 	}
 	return editedPaths, recordStatData(ctx, repo, update, stale)
+}
+
+// AllowsOptionalLocks reports whether a command that only reads may write the index, as "git status" does.
+func AllowsOptionalLocks() bool {
+	return gitcli.IsTrue(cmp.Or(os.Getenv("GIT_OPTIONAL_LOCKS"), "true"))
+}
+
+// revealHiddenEdits clears the mtime of the entry of each edit among files whose stat data differs only in nanoseconds.
+// Git compares seconds, so it would omit that edit from a commit, and a pull would overwrite it.
+func revealHiddenEdits(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, files []WorkingFile) {
+	var hidden []gitindex.Entry
+	for _, file := range files {
+		if file.Info == nil || index.IsRacy(file.staged) {
+			continue
+		}
+		recorded, actual := file.staged.Stat, gitindex.NewStat(file.Info)
+		hasSameSeconds := recorded.Modified.Seconds == actual.Modified.Seconds && recorded.Changed.Seconds == actual.Changed.Seconds
+		if hasSameSeconds && recorded.Size == actual.Size && !recorded.Matches(actual) && file.isEdited(repo) {
+			hidden = append(hidden, file.staged)
+		}
+	}
+	if len(hidden) == 0 || !AllowsOptionalLocks() {
+		return
+	}
+	// After a failure, the next scan finds the same edits.
+	update, err := lockIndex(ctx, repo, 0)
+	if err != nil {
+		return
+	}
+	defer update.Release()
+	hidden = slices.DeleteFunc(hidden, func(entry gitindex.Entry) bool { return update.Index.Find(entry.Path) != entry })
+	for position := range hidden {
+		hidden[position].Stat.Modified = gitindex.Time{}
+	}
+	_ = update.Commit(hidden, oid.Zero)
 }
 
 // recordStatData commits update with the stat data of those of unedited whose entries are still the same, and releases it.

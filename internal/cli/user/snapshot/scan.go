@@ -5,7 +5,6 @@ import (
 	"context"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -202,6 +201,7 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 		}
 	}
 	if paths == nil {
+		revealHiddenEdits(ctx, repo, index, files)
 		refreshIndex(ctx, repo, unedited)
 	}
 	maps.DeleteFunc(changes, func(path string, _ Change) bool { return !isSelected(path) })
@@ -267,7 +267,7 @@ func refreshIndex(ctx context.Context, repo *gitrepo.Repository, unedited []Work
 	for _, file := range unedited {
 		cost += fileOpenCost + file.Info.Size()
 	}
-	if cost < refreshCost || !gitcli.IsTrue(cmp.Or(os.Getenv("GIT_OPTIONAL_LOCKS"), "true")) {
+	if cost < refreshCost || !AllowsOptionalLocks() {
 		return
 	}
 	if update, err := lockIndex(ctx, repo, 0); err == nil {
