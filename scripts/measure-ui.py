@@ -15,6 +15,7 @@ import urllib.parse
 import urllib.request
 
 asset, repeat_count = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 10
+branch = subprocess.check_output(["git", "branch", "--show-current"], text=True).strip()
 server = subprocess.Popen(["git-causal", "ui", "--no-browser"], stdout=subprocess.PIPE, text=True)
 url = server.stdout.readline().strip()
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -43,7 +44,7 @@ def list_files(**query):
 
 
 def run_action(action):
-    body = json.dumps({"action": action, "operands": [asset]}).encode()
+    body = json.dumps({"action": action, "operands": [asset], "head": {"branch": branch}}).encode()
     opener.open(urllib.request.Request(url + "jobs", body, {"Origin": url.rsplit("/", 2)[0]})).read()
     wait_for_state(lambda state: state["jobs"] and state["jobs"][-1]["is_running"])
     wait_for_state(lambda state: not state["jobs"][-1]["is_running"])

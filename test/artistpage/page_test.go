@@ -160,6 +160,7 @@ func TestConflictOfAStockPullIsResolvedOnThePage(t *testing.T) {
 
 	// A remedy of stock Git shows its command, and asks for its placeholder.
 	bob.RunGit("switch", "--quiet", "--detach")
+	bob.waitForAbsence("#branch:not(:empty)")
 	bob.click("#directory-actions", "Lock folder")
 	bob.click("dialog", "Continue")
 	bob.waitForText("#results", "Could not lock Maps")
@@ -258,7 +259,7 @@ func TestAnotherSiteCannotDriveThePageEvenWithItsURL(t *testing.T) {
 	defer site.Close()
 	bob.do(chromedp.Navigate(site.URL))
 	bob.evaluateScript(`{
-		const url = %s, body = JSON.stringify({action: "lock", operands: [%s]});
+		const url = %s, body = JSON.stringify({action: "lock", operands: [%s], head: {branch: "main"}});
 		const frame = Object.assign(document.createElement("iframe"), {src: url});
 		Promise.allSettled([
 			fetch(url + "files").then(response => response.text()), fetch(url + "jobs", {method: "POST", body}),

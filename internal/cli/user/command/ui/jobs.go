@@ -27,6 +27,9 @@ var actionCommands = map[string]string{
 
 // jobRequest names an action with its operands, or has the commands of a remedy.
 type jobRequest struct {
+	// Head is that of the precondition.
+	Head headState `json:"head"`
+
 	Action   string   `json:"action"`
 	Operands []string `json:"operands"`
 	Message  string   `json:"message"`
@@ -42,6 +45,8 @@ type job struct {
 	Commands  [][]string `json:"commands"`
 	IsRunning bool       `json:"is_running"`
 	Result    jobResult  `json:"result"`
+	// Head was read when the commands had ended.
+	Head headState `json:"head,omitzero"`
 
 	cancel context.CancelFunc
 }
@@ -110,6 +115,7 @@ func buildScript(request jobRequest, offered []api.Remedy) (advice.Script, error
 
 // startJob returns once the job is in the state.
 func (m *monitor) startJob(request jobRequest) (err error) {
+	expected := newPrecondition(m.clone.Load().Repo, request)
 	m.updateState(func(state *pageState) {
 		var script advice.Script
 		if script, err = buildScript(request, state.listRemedies()); err != nil {
@@ -129,18 +135,22 @@ func (m *monitor) startJob(request jobRequest) (err error) {
 		state.addJob(started)
 		m.workers.Go(func() {
 			defer cancel()
-			result := m.runScript(ctx, script)
+			result, head := m.runScript(ctx, script, expected)
 			m.reopenClone()
-			m.updateState(func(*pageState) { started.IsRunning, started.Result = false, result; m.invalidateListings() })
+			m.updateState(func(*pageState) {
+				started.IsRunning, started.Result, started.Head = false, result, head
+				m.invalidateListings()
+			})
 			requestRun(m.statusRequests)
 		})
 	})
 	return err
 }
 
-// runScript runs commands until one fails. It excludes status and other scripts, except while it waits for other users.
-func (m *monitor) runScript(ctx context.Context, commands [][]string) (result jobResult) {
-	for _, arguments := range commands {
+// runScript runs commands until one fails, or none unless expected holds. It excludes status and other scripts, except while it waits for other users.
+func (m *monitor) runScript(ctx context.Context, commands [][]string, expected precondition) (result jobResult, head headState) {
+	repo := m.clone.Load().Repo
+	for index, arguments := range commands {
 		earlierNotices := result.Notices
 		result = jobResult{}
 		release := func() {}
@@ -149,7 +159,13 @@ func (m *monitor) runScript(ctx context.Context, commands [][]string) (result jo
 		} else if m.commandSlot.Acquire(ctx, 1) == nil {
 			release = func() { m.commandSlot.Release(1) }
 		}
-		runProcess(newProcess(ctx, m.root, arguments), &result, &result.messages)
+		if index == 0 {
+			result.messages = expected.checkWorkingCopy(ctx, repo)
+		}
+		if result.Code == "" {
+			runProcess(newProcess(ctx, m.root, arguments), &result, &result.messages)
+		}
+		head = readHeadState(ctx, repo)
 		release()
 		if result.Notices = append(earlierNotices, result.Notices...); result.Code != "" {
 			break
@@ -158,7 +174,7 @@ func (m *monitor) runScript(ctx context.Context, commands [][]string) (result jo
 	if ctx.Err() != nil && result.Code != "" {
 		result.messages = messages{Code: invocation.CodeInterrupted}
 	}
-	return result
+	return result, head
 }
 
 // removeJob interrupts a running job, and forgets a finished one.

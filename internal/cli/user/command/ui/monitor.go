@@ -56,7 +56,7 @@ func startMonitor(ctx context.Context, clone *workspace.Workspace) (m *monitor, 
 	m = &monitor{
 		ctx: ctx, root: clone.Repo.Root, commandSlot: semaphore.NewWeighted(1),
 		statusRequests: make(chan struct{}, 1), prefetchRequests: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1),
-		state:   pageState{Root: clone.Repo.Root, User: clone.Server.Credentials.GetAccountName()},
+		state:   pageState{Root: clone.Repo.Root, User: clone.Server.Credentials.GetAccountName(), LocalBranch: api.EncodePath(clone.Repo.Branch)},
 		changed: make(chan struct{}), isInStatus: map[filekey.Key]bool{}, isSubscribed: map[filekey.Key]bool{}, stopFeed: func() {},
 	}
 	m.clone.Store(clone)
@@ -108,7 +108,7 @@ func (m *monitor) getClone() *workspace.Workspace {
 
 // readStatus repeats a status during which a wait or the user's own command has updated the working copy.
 // That status may have taken an updated file for an edit, which would cause a false warning.
-func (m *monitor) readStatus(mayLockIndex bool) (result statusResult) {
+func (m *monitor) readStatus(mayLockIndex bool) (result statusResult, localBranch string) {
 	repo := m.clone.Load().Repo
 	for range maxStatusAttempts {
 		command := newProcess(m.ctx, m.root, []string{"git", "causal", "status"})
@@ -118,7 +118,7 @@ func (m *monitor) readStatus(mayLockIndex bool) (result statusResult) {
 		}
 		oldIndex, _ := repo.Index.Read() // Status reports these errors.
 		oldHead, _ := repo.Refs.ReadHead(m.ctx)
-		result = statusResult{}
+		result, localBranch = statusResult{}, api.EncodePath(oldHead.Branch)
 		runProcess(command, &result, &result.messages)
 		// Status repeats these two kinds for as long as they hold.
 		isRepeated := func(n notice.Notice) bool { return n.Kind == notice.KindInfo || n.Kind == notice.KindMissing }
@@ -132,7 +132,7 @@ func (m *monitor) readStatus(mayLockIndex bool) (result statusResult) {
 			break
 		}
 	}
-	return result
+	return result, localBranch
 }
 
 // followStatus runs status on request, and periodically while a page is open.
@@ -141,7 +141,7 @@ func (m *monitor) followStatus() {
 		m.mutex.Lock()
 		coveredSaveCount := len(m.state.Saves)
 		m.mutex.Unlock()
-		result := m.readStatus(isFirst)
+		result, localBranch := m.readStatus(isFirst)
 		m.reopenClone()
 		m.commandSlot.Release(1)
 		result.limitFiles()
@@ -150,7 +150,7 @@ func (m *monitor) followStatus() {
 			if state.Status != nil && state.Status.Scope != result.Scope {
 				m.stopFeed()
 			}
-			state.Status, state.Saves = &result, state.Saves[coveredSaveCount:]
+			state.Status, state.Saves, state.LocalBranch = &result, state.Saves[coveredSaveCount:], localBranch
 			clear(m.isInStatus)
 			for _, file := range result.Files {
 				m.isInStatus[filekey.GetGroupKey(filekey.FromPath(api.DecodePath(file.Path)))] = true

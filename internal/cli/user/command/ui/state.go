@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // maxStatusFiles bounds the files of the user that the page gets. It can submit or unlock all of them without their names.
@@ -19,6 +20,8 @@ const maxStatusFiles = 1000
 type pageState struct {
 	Root string `json:"root"`
 	User string `json:"user"`
+	// LocalBranch is the branch of HEAD at the start of Status.
+	LocalBranch string `json:"local_branch"`
 	// Status is nil until the first one has been read.
 	Status *statusResult `json:"status"`
 	// Saves are the local reports of the files that were saved since Status started. An uncommitted change in Status takes precedence.
@@ -50,6 +53,15 @@ type fileReport struct {
 	filestate.FileReport
 	NextCommand string     `json:"next_command,omitempty"`
 	Remedy      api.Remedy `json:"remedy,omitzero"`
+	// Key and GroupKey differ for a sidecar. They are for comparisons only.
+	Key      filekey.Key `json:"key"`
+	GroupKey filekey.Key `json:"group_key"`
+}
+
+// newFileReport takes a report that was decoded or computed, with its next command.
+func newFileReport(report filestate.FileReport, nextCommand advice.Script) fileReport {
+	key := filekey.FromPath(api.DecodePath(report.Path))
+	return fileReport{FileReport: report, Remedy: advice.NewRemedy("", nextCommand), Key: key, GroupKey: filekey.GetGroupKey(key)}
 }
 
 // limitFiles keeps maxStatusFiles files: first the changes that cannot be pushed, then other changes, then locks.
@@ -61,7 +73,7 @@ func (r *statusResult) limitFiles() {
 	r.OmittedCount = max(0, len(r.Files)-maxStatusFiles)
 	r.Files, r.Taken = slices.Clone(r.Files[:len(r.Files)-r.OmittedCount]), r.Taken[:min(len(r.Taken), maxStatusFiles)]
 	for index, file := range r.Files {
-		r.Files[index].Remedy = advice.NewRemedy("", file.NextArguments)
+		r.Files[index] = newFileReport(file.FileReport, file.NextArguments)
 	}
 }
 

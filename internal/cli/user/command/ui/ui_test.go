@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/fsnotify/fsnotify"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
@@ -100,4 +103,12 @@ func TestStateKeepsRunningJobsAndEachNoticeOnce(t *testing.T) {
 	require.Len(t, state.Jobs, maxFinishedJobs)
 	require.Equal(t, "running", state.Jobs[0].ID)
 	require.Equal(t, fmt.Sprint(2*maxFinishedJobs-2), state.Jobs[maxFinishedJobs-2].Result.Notices[0].Message)
+}
+
+func TestTemporaryFileOfAMergeDriverIsNoSave(t *testing.T) {
+	root, batch := t.TempDir(), eventBatch{isPending: map[string]bool{}, timer: time.NewTimer(time.Hour)}
+	for _, name := range []string{".merge_file_hIOYfV", "Harbor.umap"} {
+		batch.addEvent(root, fsnotify.Event{Name: filepath.Join(root, name), Op: fsnotify.Create})
+	}
+	require.Equal(t, []string{"Harbor.umap"}, batch.takePaths(root))
 }

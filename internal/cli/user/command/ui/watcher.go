@@ -15,7 +15,6 @@ import (
 	"github.com/fsnotify/fsnotify"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -33,6 +32,8 @@ const (
 	maxExaminedPaths = 100
 	// maxKqueueFiles bounds a working copy that is watched on macOS, where each file takes a descriptor.
 	maxKqueueFiles = 5000
+	// mergeFilePrefix starts the names of the temporary files that Git creates in the root for a merge driver, also without index.lock.
+	mergeFilePrefix = ".merge_file_"
 )
 
 // followFileEvents reports saves, until the system refuses a watch. It then returns all its watches, which the user's
@@ -99,7 +100,7 @@ type eventBatch struct {
 
 func (b *eventBatch) addEvent(root string, event fsnotify.Event) {
 	path, err := filepath.Rel(root, event.Name)
-	if err != nil || path == ".git" || event.Op == fsnotify.Chmod {
+	if err != nil || path == ".git" || strings.HasPrefix(path, mergeFilePrefix) || event.Op == fsnotify.Chmod {
 		return
 	}
 	if len(b.isPending) == 0 {
@@ -150,7 +151,7 @@ func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
 			m.isInStatus[filekey.GetGroupKey(key)] = true // A record can arrive after the server has answered the next status.
 		}
 		for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
-			state.Saves = append(state.Saves, fileReport{FileReport: report, Remedy: advice.NewRemedy("", report.NextCommand)})
+			state.Saves = append(state.Saves, newFileReport(report, report.NextCommand))
 		}
 	})
 	return true

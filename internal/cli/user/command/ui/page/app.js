@@ -1,5 +1,7 @@
 // The artist's page. It renders the state that "git causal ui" streams, and asks that process to run commands.
+import {loadChoices, storeChoices} from "./choices.js";
 import {CONTROLS, createElement, focusAdjacentRow, getElement, updateChildren} from "./dom.js";
+import {followState} from "./stream.js";
 import {
   describeJob, describeMessage, describeRemedy, describeState, describeWarning, formatAge, formatCommands, formatFileCount, formatName,
   formatPaths, formatUsers, getBaseName, getDirectory, isChanged, parseCommand,
@@ -19,8 +21,10 @@ let isConnected = false;
 let listing = null;
 /** The error of the page's last request, or "". */
 let requestError = "";
-/** Whether a path is submitted, where the user has chosen. */
-const choices = new Map();
+/** The result of loadChoices. */
+let choices = new Map();
+/** The keys of the chosen uncommitted files, and of the directories above them. */
+let chosenKeys = new Set();
 /** The number of each file's last save, which makes the browser load its preview again. */
 const saveCountsByPath = new Map();
 /** The keys of the events that the user has been alerted to. */
@@ -40,7 +44,27 @@ function listOwnFiles() {
 const findTaken = file => state.status?.taken?.find(taken => taken.path === file.path);
 /** Reports whether file has a change to submit. An unedited version from another branch is none. */
 const hasOwnChange = file => isChanged(file) && (findTaken(file)?.is_published !== false || !file.safe_to_push);
-const isChosen = file => file.change === "unpushed" || (choices.get(file.path) ?? file.safe_to_push);
+const isChecked = file => choices.get(file.path) ?? file.safe_to_push;
+/** Reports whether submit includes file whatever the user chooses: it is committed, or a sidecar of a chosen file or of its new or deleted directory. */
+const isIncluded = file => file.change === "unpushed"
+  || file.key !== file.group_key && (chosenKeys.has(file.group_key) || (file.state === "new" || file.is_deleted) && chosenKeys.has(`${file.group_key}/`));
+const isChosen = file => isIncluded(file) || isChecked(file);
+
+function updateChosenKeys() {
+  chosenKeys = new Set();
+  for (const {key} of listOwnFiles().filter(file => file.change === "uncommitted" && hasOwnChange(file) && isChecked(file))) {
+    chosenKeys.add(key);
+    for (let directory = getDirectory(key); directory; directory = getDirectory(directory)) chosenKeys.add(`${directory}/`);
+  }
+}
+
+/** Stores the choices that change has modified. */
+function updateChoices(change) {
+  choices = loadChoices(state.root);
+  change();
+  storeChoices(state.root, choices);
+}
+
 const listRunningJobs = () => (state.jobs ?? []).filter(job => job.is_running);
 const isWait = job => parseCommand(job.commands).name === "wait";
 const findWait = path => listRunningJobs().find(job => isWait(job) && parseCommand(job.commands).paths.includes(path));
@@ -208,7 +232,7 @@ function createOwnRow(file) {
   const hasChoice = hasOwnChange(file);
   const canSetAside = hasChoice && file.safe_to_push && file.state !== "new" && !state.status?.is_offline;
   return createElement("li", {class: hasChoice ? "row has-choice" : "row", "data-key": file.path},
-    hasChoice && createElement("input", {type: "checkbox", checked: isChosen(file), disabled: file.change === "unpushed", "aria-label": `Submit ${formatName(file.path)}`}),
+    hasChoice && createElement("input", {type: "checkbox", checked: isChosen(file), disabled: isIncluded(file), "aria-label": `Submit ${formatName(file.path)}`}),
     createName(file.path, true), hasChoice && createPreview(file), createState(file, describeChange(file)),
     createElement("div", {class: "actions"}, createFileButton(file), canSetAside && createActionButton("Set aside", "rescue", file.path, "quiet")));
 }
@@ -279,6 +303,8 @@ function renderResults() {
 
 function renderPage() {
   if (!state) return;
+  choices = loadChoices(state.root);
+  updateChosenKeys();
   renderHeader();
   renderWarnings();
   renderListing();
@@ -377,8 +403,10 @@ async function startJob(request, sourceKey) {
 async function handleRequest({removedJob, choosesAll, remedy, question, ...request}, button) {
   const sourceKey = button.closest("[data-key]")?.dataset.key;
   if (removedJob) return sendRequest("DELETE", `jobs/${removedJob}`);
+  // It is read before the confirmation, during which the branch can change.
+  const head = remedy && state.jobs?.find(job => job.id === sourceKey)?.head || {branch: state.local_branch};
   if (choosesAll !== undefined) {
-    for (const file of listOwnFiles()) choices.set(file.path, choosesAll);
+    updateChoices(() => listOwnFiles().filter(hasOwnChange).forEach(file => choices.set(file.path, choosesAll)));
     return renderPage();
   }
   if (remedy) {
@@ -386,13 +414,13 @@ async function handleRequest({removedJob, choosesAll, remedy, question, ...reque
     const context = button.closest(".card")?.querySelector("p")?.textContent ?? "";
     const abortText = remedy.commands.some(words => words[2] === "abort") ? "\nThis cancels the unfinished Git operation, and discards the text conflicts that you have resolved." : "";
     const values = needsConfirmation ? await askForConfirmation(button.textContent, context + abortText, remedy.commands, remedy.placeholders) : {};
-    return values && startJob({commands: remedy.commands, values}, sourceKey);
+    return values && startJob({commands: remedy.commands, values, head}, sourceKey);
   }
   if (request.action === "rescue") {
     question = [`Set your version of ${formatPaths(request.operands)} aside?`, "It is kept on the server, as is any other change that cannot be submitted. The files on this computer go back to the team's versions."];
   }
   if (question && !await askForConfirmation(...question)) return;
-  return startJob(request, sourceKey);
+  return startJob({...request, head}, sourceKey);
 }
 
 // Events
@@ -403,14 +431,14 @@ document.addEventListener("click", ({target}) => {
 });
 
 getElement("own-files").addEventListener("change", ({target}) => {
-  choices.set(target.closest("[data-key]").dataset.key, target.checked);
+  updateChoices(() => choices.set(target.closest("[data-key]").dataset.key, target.checked));
   renderPage();
 });
 
 getElement("submit-form").addEventListener("submit", event => {
   event.preventDefault();
   const {request} = planSubmit();
-  if (request) startJob(request);
+  if (request) startJob({...request, head: {branch: state.local_branch}});
 });
 
 getElement("confirmation-form").addEventListener("submit", event => {
@@ -429,6 +457,7 @@ for (const id of ["search", "only-locked"]) {
   });
 }
 addEventListener("hashchange", () => loadListing(true));
+addEventListener("storage", renderPage);
 
 document.addEventListener("keydown", event => {
   const {key, target} = event;
@@ -449,18 +478,20 @@ function applyState(next) {
   [state, isConnected] = [next, true];
   const hasJustSucceeded = job => !job.is_running && !job.result.code && !previous?.jobs?.some(old => old.id === job.id && !old.is_running);
   const isSubmitted = job => hasJustSucceeded(job) && job.commands?.flat().some(word => word.replace(/^--message=/, "") === getElement("message").value);
-  if (next.jobs?.some(isSubmitted)) getElement("message").value = "";
+  if (next.jobs?.some(isSubmitted)) {
+    getElement("message").value = "";
+    // A choice outlasts the absence of its change, as during a save by rename, a stash or a switch. Only a submit ends that.
+    const changedPaths = new Set(listOwnFiles().filter(isChanged).map(file => file.path));
+    updateChoices(() => choices.forEach((wasChosen, path) => (wasChosen || !changedPaths.has(path)) && choices.delete(path)));
+  }
   for (const path of next.last_saved_paths ?? []) saveCountsByPath.set(path, next.save_count);
-  const changedPaths = new Set(listOwnFiles().filter(isChanged).map(file => file.path));
-  for (const path of choices.keys()) if (!changedPaths.has(path) && !next.status?.code) choices.delete(path);
   if (next.listing_version !== previous?.listing_version) loadListing(!previous);
   renderPage();
   if (next.status) alertToEvents();
 }
 
-const events = new EventSource("events");
-events.onmessage = ({data}) => applyState(JSON.parse(data));
-events.onerror = () => {
+followState(next => {
+  if (next) return applyState(next);
   isConnected = false;
   renderPage();
-};
+});
