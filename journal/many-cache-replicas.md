@@ -1,0 +1,83 @@
+# Many cache replicas
+
+## Problem
+
+The target has 12 cache replicas, and a studio may want 30. `causald dev --cache-replicas 30` took 37 GiB while idle.
+
+All runs are processes on 12 of 32 cores that other work overloaded (load 100 to 900). No latency from them is a result. CPU per request is
+also too low under overload, because a starved process works in larger batches.
+
+## The first limit: what each pair of members costs
+
+Every pair kept three streams open in each direction, and pinged 20 times a second. On a link that counts as long, the two urgent streams each have a compression
+window of 4 MiB, which is 8 MiB at the sender and 4 at the receiver. So a replica's memory grew by up to 24 MiB per member. Above 256 MiB of live data
+a replica lets its heap grow toward `memory_limit`, which multiplied that. In a heap profile with 15 members, 106 of 155 MB were those windows.
+
+| Change | Why it is safe |
+|---|---|
+| The stream of pings has a window of 32 KiB | A ping resembles the previous one |
+| Two read or cache replicas open only that stream, and a stream's write buffer grows on use | Neither can lead. Any other stream opens with its first message |
+| They ping each other every 250 ms | That contact only selects sources of objects, with a timeout of 1.5 s |
+
+Idle clusters, one or two runs each. "Before" is de8d0287.
+
+| Replicas | Anonymous memory of all: before | after | Live heap of a cache: before | after | Cores of a cache: before | after |
+|---|---|---|---|---|---|---|
+| 3 | 82 MiB | | | | 0.07 (a voter) | |
+| 15 | 2,027; 2,093 MiB | 1,881 MiB | 155 MB | 86 MB | 0.154; 0.172 | 0.131 |
+| 33 | 38,151 MiB | 9,785 MiB | | 127 MB | 0.155, starved | 0.135 |
+
+The row of 15 was taken while learners still opened all streams and write buffers were allocated at once. The three changes were not measured apart. By the profile, the windows
+gave the memory, and only the pings can have changed the CPU. Loopback links count as long under this load, so a quiet site has less of either cost.
+A voter still has a full window for each member, since it may lead.
+
+## The second limit: the leader's writes
+
+`crunch` with 100,000 files, 1,100 lock requests/s and 12 caches: the leader used 0.85 to 0.87 cores, another voter 0.44 and a cache 0.36. In the leader's profile, writing to
+peers and reading their acknowledgements took 3.8 to 4.0 of about 9 s, against about 1 s at another voter. The bytes are no limit: 41 per grant and peer.
+
+| Option | Verdict |
+|---|---|
+| Caches follow a follower or each other | A follower's tail may be uncommitted, and a second hop adds latency. Not built |
+| Compress once for all peers | Each stream omits its recipient's own commands, and has its own history. Compression is a third of the cost of a write. Not built |
+| Space the writes to each reader by 0.25 ms per reader, at most 8 ms (chosen) | The total stays near 4,000 writes/s. A request at one of 12 caches waits up to 3 ms more, of a budget of 25 |
+
+| Writes/s to one reader, counted in the simulation at 7,000 commands/s | Without | With |
+|---|---|---|
+| 12 readers | 1,812 | 336 |
+| 30 readers | 1,820 | 136 |
+
+**The gain in CPU is not confirmed.** At 1,100 requests/s, where a reader got about 500 packets/s before, three alternating pairs gave the busiest replica 0.42, 0.87 and 0.85 cores without
+the spacing, and 0.35, 0.99 and 1.10 with it. The machine's load differed more than that between runs. A write with its acknowledgement cost roughly 45 µs there, which by arithmetic is
+1.0 core without and 0.2 with the spacing at the simulated rate, and 2.5 against 0.2 with 30 readers. The machine could not offer that rate. To compare, make `getReaderWriteInterval` return 0.
+
+## Runs
+
+| Replicas | Repository | Lock requests/s | Cores of all | Anonymous memory of all | Wrong answers |
+|---|---|---|---|---|---|
+| 3 + 12, before | 100,000 files | 2,566, overloaded | 4.9 | 10,190 MiB | 0 |
+| 3 + 12 | 100,000 files | 1,098 | 6.0 | 4,961 MiB | 0 |
+| 3 + 30 | 50,000 files | 1,380, overloaded | 5.7 | 11,573 MiB | 0 |
+
+```sh
+causal-bench crunch --scale studio --cores 0 --cache-replicas 12 --files 100000 --branches 1200 --commits 5000 --directory-width 2000 \
+  --standing-locks 5000 --lock-rate 1000 --push-rate 10 --fetch-rate 5 --list-rate 0.5 --watchers 150 --duration 12s --memory-limit 768MiB
+```
+
+A run with 30 caches and no spacing had not drained after 5 minutes at a load of 600 to 900, and was stopped unchecked.
+
+**The `10x` repository was not run.** A cache has all Git objects and the whole state: 3.6 GB of packs and up to 5.4 GiB of memory each, so 15 replicas need over 54 GB of disk and 80 GiB.
+That is the next limit of a small site, and no part of it is shared between replicas.
+
+## What needs separate machines
+
+Whether fetch capacity grows with the caches. A fetch of stored objects asks the leader only for a read barrier, so it should, as it did for read replicas up to 12.
+The smallest cluster that answers it has 3 voters, 4 caches and 4 clients of one core each, with `causald member add --cache-size 2GiB`.
+
+```sh
+scripts/fetch-capacity.sh seed http://admin:TOKEN@VOTER:7400/capacity.git       # once, after: causald repo create capacity
+scripts/fetch-capacity.sh measure http://admin:TOKEN@CACHE:7400/capacity.git    # on 1, 2 and 4 clients at once, each at its own cache
+```
+
+The sums should grow as 1, 2 and 4. The script has only been run against one local cache. The grant target needs 15 machines of 8 cores and a driver:
+`causal-bench crunch --cluster cluster.json --scale 10x --lock-rate 10000`.
