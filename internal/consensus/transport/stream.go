@@ -41,9 +41,10 @@ func (t *Transport) dialStream(ctx context.Context, to core.Destination, kind co
 	dialContext, cancelDial := context.WithTimeout(ctx, keepaliveTimeout)
 	defer cancelDial()
 	dial := t.network.DialRaft
-	if kind == core.BulkStream {
+	switch kind {
+	case core.BulkStream:
 		dial = t.network.DialBulkRaft
-	} else if kind == core.ControlStream {
+	case core.ControlStream:
 		dial = t.network.DialControlRaft
 	}
 	conn, err := dial(dialContext, peer.Address{Name: to.Name, HostPort: to.Address})
