@@ -90,22 +90,27 @@ func (s *Service) routeLock(ctx context.Context, request evaluation.Request, bod
 }
 
 func (s *Service) lockLocally(ctx context.Context, request evaluation.Request, body api.LockRequest) (api.LockList, *withdrawal.Grant, error) {
-	return evaluateLock(request, body, s.GetStatus().Name, func(evaluate func(*evaluation.Session) error) error {
+	status := s.GetStatus()
+	prediction := &releasePrediction{slots: &s.predictions, members: status.Members}
+	defer prediction.finish()
+	return evaluateLock(request, body, status.Name, prediction, func(evaluate func(*evaluation.Session) error) error {
 		return s.Evaluator.Update(ctx, request, state.RoleWrite, evaluate)
 	})
 }
 
 // evaluateLock runs a lock request that the replica proposerName received. grant is that of the last evaluation,
-// which alone can commit, or nil.
+// which alone can commit, or nil. prediction is nil if runUpdate supplies only current views.
 func evaluateLock(
-	request evaluation.Request, body api.LockRequest, proposerName string, runUpdate evaluation.UpdateFunc,
+	request evaluation.Request, body api.LockRequest, proposerName string, prediction *releasePrediction, runUpdate evaluation.UpdateFunc,
 ) (reply api.LockList, grant *withdrawal.Grant, err error) {
 	paths, err := input.CleanPaths(body.Paths)
 	if err != nil {
 		return reply, nil, err
 	}
-	if err := input.CheckBatchSize(len(body.ReservedPaths), "reserved_paths"); err != nil && len(body.ReservedPaths) > 0 {
-		return reply, nil, err
+	if len(body.ReservedPaths) > 0 {
+		if err := input.CheckBatchSize(len(body.ReservedPaths), "reserved_paths"); err != nil {
+			return reply, nil, err
+		}
 	}
 	if body.Move && request.Sender.ID == "" {
 		return reply, nil, api.Refusef(api.CodeInvalid,
@@ -133,7 +138,7 @@ func evaluateLock(
 		if err := origin.resolveMergedRevisions(body.MergedRevisions); err != nil {
 			return api.LockList{}, err
 		}
-		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)
+		origin.movesLocks, origin.prediction, origin.late = body.Move, prediction, newLateCheck(current, body, proposerName)
 		grant = &withdrawal.Grant{
 			Owner: withdrawal.GetLockOwner(current.Request), RequestID: current.Request.RequestID, ReadSequence: current.View.GetSequence(),
 		}
@@ -188,10 +193,7 @@ func (w *WorkingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 			continue
 		}
 		holder := check.Record.Holder
-		if len(checks.paths) == 1 && !w.IsCurrent() && holder != "" && holder != w.Request.Caller.Name {
-			// A refusal would need a barrier, and the lock may be released during it. A grant
-			// that expects that release takes the same one trip, and its conflict is the barrier.
-			w.Txn.PredictRelease(w.GetFileID(check.File))
+		if len(checks.paths) == 1 && w.predictRelease(check) {
 			holder = ""
 		}
 		refusal, err := w.findRefusal(check, holder, now)
@@ -208,6 +210,18 @@ func (w *WorkingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 		return nil, explain.CombineFiles(refusals, "Nothing was locked.")
 	}
 	return selected, nil
+}
+
+// predictRelease reports whether the evaluation goes on as if another user's lock of the file had been released.
+// A refusal would need a barrier, and the lock may be released during it. A grant that expects
+// that release takes the same one trip, and its conflict is the barrier.
+func (w *WorkingCopy) predictRelease(check *chain.LockCheck) bool {
+	holder, id, user := check.Record.Holder, w.GetFileID(check.File), w.Request.Caller.Name
+	if w.IsCurrent() || holder == "" || holder == user || !w.prediction.tryStart(id, user) {
+		return false
+	}
+	w.Txn.PredictRelease(id)
+	return true
 }
 
 // findRefusal returns nil if the file can be locked. holder replaces that of check.

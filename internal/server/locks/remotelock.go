@@ -139,7 +139,7 @@ func (s *Service) ServeLockEvaluation(writer http.ResponseWriter, httpRequest *h
 			result.Branch, err = evaluateRegistration(remote.Request, *remote.Registration, prepareUpdate)
 			return err
 		}
-		result.Reply, result.Grant, err = evaluateLock(remote.Request, remote.Body, peer.GetCallerName(httpRequest), prepareUpdate)
+		result.Reply, result.Grant, err = evaluateLock(remote.Request, remote.Body, peer.GetCallerName(httpRequest), nil, prepareUpdate)
 		return err
 	})
 	if result.IsLate = errors.Is(err, errLateRequest); err != nil && !errors.As(err, &result.Refusal) {

@@ -32,8 +32,9 @@ type Service struct {
 	// Timeout is DefaultTimeout, except in tests.
 	Timeout time.Duration
 
-	watchers fileWatchers
-	refusals refusalCounter
+	watchers    fileWatchers
+	refusals    refusalCounter
+	predictions predictionSlots
 }
 
 // Start serves the peers' calls, and wakes the waiters until s.Background stops.

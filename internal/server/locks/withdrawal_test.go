@@ -18,7 +18,7 @@ func TestLockInTheReplyOfARetractIsNotWithdrawn(t *testing.T) {
 	replica.PushFiles("props", base, repotest.ContentsByPath{"props.bin": "\x00props"})
 	request := repotest.NewRequest("alice")
 	body := api.LockRequest{Branch: "props", Paths: []string{"props.bin"}}
-	_, grant, err := locks.EvaluateLock(request, body, "other", func(evaluate func(*evaluation.Session) error) error {
+	_, grant, err := locks.EvaluateLock(request, body, "other", nil, func(evaluate func(*evaluation.Session) error) error {
 		return replica.Evaluator.Update(t.Context(), request, state.RoleWrite, evaluate)
 	})
 	require.NoError(t, err)

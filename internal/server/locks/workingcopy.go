@@ -69,6 +69,7 @@ type WorkingCopy struct {
 	registeredBase oid.ID
 	// movesLocks is api.LockRequest.Move.
 	movesLocks bool
+	prediction *releasePrediction
 	late       lateCheck
 }
 
