@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
@@ -60,8 +62,8 @@ func RestoreBatches(entry *AppendedEntry, recipient uint64, getBatch func(BatchI
 	if len(entry.OmittedOffsets) == 0 {
 		return entry.Data, true
 	}
-	var payload []byte
-	start := 0
+	const usualPartCount = 16
+	parts, start := make([][]byte, 0, usualPartCount), 0
 	for i, sequence := range entry.OmittedSequences {
 		id := BatchID{Incarnation: recipient, Sequence: sequence}
 		if i < len(entry.OmittedIncarnations) && entry.OmittedIncarnations[i] != 0 {
@@ -71,8 +73,7 @@ func RestoreBatches(entry *AppendedEntry, recipient uint64, getBatch func(BatchI
 		if batch == nil || end < start || end > len(entry.Data) {
 			return nil, false
 		}
-		payload = append(append(payload, entry.Data[start:end]...), batch...)
-		start = end
+		parts, start = append(parts, entry.Data[start:end], batch), end
 	}
-	return append(payload, entry.Data[start:]...), true
+	return bytes.Join(append(parts, entry.Data[start:]), nil), true
 }
