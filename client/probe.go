@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +11,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/timing"
 )
+
+// ErrProbeFailed is the context.Cause of an attempt that the client abandoned because only another replica answered a probe.
+var ErrProbeFailed = errors.New("no healthy response to a probe")
 
 // sendWhileProbing makes one attempt, which ends early if its replica is paused or, with api.FallbackHeader, degraded.
 // Probing lasts until consume returns, so it covers a reply's body and not a stream's.
@@ -37,7 +41,7 @@ func (c *Client) startProbing(ctx context.Context, replicaURL string, avoidsDegr
 	go func() {
 		for timing.Sleep(ctx, c.config.ProbeTimeout/2) {
 			if !c.probeReplica(ctx, replicaURL, avoidsDegraded) && slices.ContainsFunc(c.config.ReplicaURLs, isWorkingAlternative) {
-				cancel(fmt.Errorf("no healthy response to a probe within %v", c.config.ProbeTimeout))
+				cancel(fmt.Errorf("%w within %v", ErrProbeFailed, c.config.ProbeTimeout))
 				return
 			}
 		}

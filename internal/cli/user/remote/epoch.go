@@ -15,9 +15,7 @@ type epochRecorder struct {
 // RoundTrip implements http.RoundTripper.
 func (e epochRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := e.RoundTripper.RoundTrip(request)
-	if err == nil {
-		e.remote.recordDegradation(request, response)
-	}
+	e.remote.recordDegradation(request, response)
 	if err != nil || response.Header.Get(api.StaleHeader) == "true" {
 		return response, err
 	}

@@ -30,7 +30,7 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		return "", false, err
 	}
 	degradedURL, fallbackURL := "", ""
-	firstIndex := r.getFirstReplicaIndex()
+	firstIndex := r.getFirstReplicaIndex(ctx, httpClient)
 	for _, replicaURL := range slices.Concat(r.ReplicaURLs[firstIndex:], r.ReplicaURLs[:firstIndex]) {
 		replica, err := client.New(client.Config{
 			ReplicaURLs: []string{replicaURL}, User: credentials.User, Token: credentials.Token,

@@ -146,7 +146,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 		OverloadTimeout: overloadTimeout,
 	})
 	if err == nil {
-		server.PreferReplica(r.ReplicaURLs[r.getFirstReplicaIndex()])
+		server.PreferReplica(r.ReplicaURLs[r.getFirstReplicaIndex(ctx, httpClient)])
 	}
 	return server, err
 }
