@@ -169,6 +169,9 @@ func (d *Driver) sendPush(
 		}
 		isRetry = true
 		messages, err := d.pushOnce(office, user, push)
+		if strings.HasPrefix(push.Commands[0].Ref, api.SubmitRefPrefix) {
+			d.UndecidedSubmits.addAttempt(messages, err)
+		}
 		if err != nil {
 			return err
 		}

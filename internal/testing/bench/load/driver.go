@@ -94,6 +94,8 @@ type Driver struct {
 	runTimeout atomic.Int64
 	// lacksLandOption is set once the server has refused api.PushOptionLand as unknown.
 	lacksLandOption atomic.Bool
+	// UndecidedSubmits counts the attempts of submits that got no definite answer.
+	UndecidedSubmits UndecidedCounts
 }
 
 // NewDriver returns a driver for a target that holds exactly the generated repository.

@@ -80,6 +80,7 @@ func measureFailover(ctx context.Context, s *session) error {
 		}
 		return group.Wait()
 	}
+	s.UndecidedSubmits.Reset()
 	result, err := s.runLoad(ctx, "mixed with a leader kill", workload)
 	if err != nil {
 		return err
@@ -90,6 +91,9 @@ func measureFailover(ctx context.Context, s *session) error {
 	s.AddFigure(fmt.Sprintf("grant p99 in the worst office over %v from the kill", recoveryWindow),
 		result.FindWorstGrantP99(killTime, killTime+recoveryWindow), "ms")
 	s.AddFigure("longest gap in grants", result.LongestGrantGap, "ms")
+	s.AddFigure("submits answered with an unknown outcome", float64(s.UndecidedSubmits.Unknown.Load()), "")
+	s.AddFigure("submits accepted provisionally", float64(s.UndecidedSubmits.Provisional.Load()), "")
+	s.AddFigure("submits whose connection broke", float64(s.UndecidedSubmits.Disconnected.Load()), "")
 	s.AddLatency(fmt.Sprintf("current view at %d clones", len(clones)), &viewTimes)
 	s.AddLatency("verdict on their queued pushes", &verdictTimes)
 	return nil
