@@ -58,7 +58,32 @@ The driver now omits the option once a server calls it unknown.
 
 A `causald dev` with 30 cache replicas was not ready after 90 s, while the load rose from 200 to 800. Its logs were not kept, so the cause is unknown.
 A second attempt, at a load of 120, was ready in 17 s, and an object pushed to one cache was cloned from another.
-Those 33 nearly idle replicas had 34 GiB resident and had used 262 s of CPU after 23 s. Ten replicas had 1.8 GiB and 20 s. That growth is not explained.
+Those 33 nearly idle replicas had 34 GiB resident and had used 262 s of CPU after 23 s. Ten replicas had 1.8 GiB and 20 s. [Their connections](many-cache-replicas.md) were the cause.
+
+## The targets
+
+**2 GiB.** Whole commands at de8d0287, with one replica and two clones on one disk, at a load of 175 to 295. The edit overwrites 1% of each MiB. Each download was compared with its source.
+The reference is `openssl dgst -sha256` and `dd conv=fsync`, before and after. The multiples in `docs/performance.md` use the mean of the two.
+
+| Seconds: elapsed (user + system CPU) | Run 1 | Run 2 |
+|---|---|---|
+| One hash and one copy | 5.3 (1.9 + 2.3); 3.5 (1.6 + 1.1) | 5.9 (1.9 + 1.9); 5.0 (1.8 + 1.5) |
+| `submit` of new content | 6.5 (3.1 + 3.9) | 17.3 (3.5 + 3.3) |
+| `lock --sync` of new content | 4.5 (2.3 + 3.2) | 18.7 (2.2 + 13.3) |
+| `submit` of the edit | 10.4 (3.9 + 2.4) | 22.2 (4.2 + 7.6) |
+| `lock --sync` of the edit | 18.4 (2.4 + 18.2) | 16.6 (2.1 + 6.6) |
+
+The replica peaked at 121 MiB. User CPU is steady, at 1.2 to 1.4 times the reference's for `lock --sync` and 1.8 to 2.4 for `submit`. The elapsed time varies fourfold for one
+command, and follows the system time in `lock --sync`. That was not profiled. A guess is the allocation of page cache: these commands write the file two or three times, to the clone's store,
+the working tree and the replica, and the reference once. A `submit` cannot get below two hashes in sequence (`client-transfers.md`), which is 3.5 s here. An idle machine must decide the target.
+
+**A 1% edit of a small file.** The delta has 10.5 kB per MiB, which is 1.00%. The rest does not depend on the size: 4.3 kB in 4 requests for `submit`, and 10.8 kB in 10 for `lock --sync`, mostly
+HTTP headers, the refusal with its plan, and the commit. So `lock --sync` meets 2% from 1.03 MiB on. The 4.0 and 4.9% above are from runs in which a command also catches up with the load's commits and locks.
+Nothing was changed: those bytes take 1 ms at 100 Mbit/s.
+
+**A cut.** `TestCutTransfersRepeatAtMost16MiB` repeated 216 kB of an upload and 267 kB of a download of 48 MiB.
+
+**1M distinct objects** were loaded by [an import](import-uploads.md), without this workload beside them.
 
 ## Not yet run: scale `studio`
 
