@@ -33,3 +33,20 @@ The rest is behaviour with a test, so a much smaller client must do less.
 
 **Few end-to-end tests went.** Two tests and two cases became table rows. Most others check what real Git does in a rebase, a conflict or a restore,
 which a table of the decision's inputs would assume.
+
+## A second search
+
+`deadcode` found no unreachable function in the client or in `chain`. A search for repeated runs of five lines found imports and constructors, and a comparison of equal function names found one real copy.
+The code for earlier releases is a few short branches, which their clones need.
+
+| Change | Lines |
+|---|---|
+| `selection`, `linksource`, `rebasecheck` and `prefetch` joined their neighbours, and `refusal` no longer imports `checkout` | -54 |
+| `submit` plans its commit and its push before it applies either, with table tests for its choices | +116 |
+| Three known issues | +204 |
+| The overlapped transfers | +199 |
+
+With the artist's page, read-only files and sign-in, the client has about 46,600 lines and `chain` 15,061. Most other pairs of packages with similar names are on different layers, or keep decisions apart from reads.
+`submit` still rewrites two things before it plans: a soft reset of a carry, and an amended carry.
+
+One branch looks unreachable, and was left for lack of a test: `removeSquashedCarries` tests for `IsUnmerged`, where a conflict of the user's commits gives a `rewrite.ConflictError`.

@@ -384,6 +384,21 @@ or a delete whose edits an earlier consent had covered. None was run against a f
 | Seed | Fault of the product | Change |
 |---|---|---|
 | 9900023 | A carry brought related files, which were then retracted. `submit` compares with the shared base and saw them. It advised a `rescue` without paths, which compares with the last carry and saw nothing | A submit that publishes a carry names the files in that advice |
-| 9900081 | Open. A rescued move of a retracted source was restored and pushed as a new file, so no link connects it to the asset. After its retract, a `restore` on `main` wrote it beside the asset's first path | `open/restore-of-a-version-whose-move-has-no-link`. No fix was tried. The first `restore` knows the sources, and would have to ask or record them |
+| 9900081 | A rescued move of a retracted source was restored and pushed as a new file, so no link connects it to the asset. After its retract, a `restore` on `main` wrote it beside the asset's first path | The first `restore` [asks](pulls-restores-and-filters.md#a-restore-that-repeats-a-move-without-evidence). `restore-of-a-version-whose-move-has-no-link` |
 
 The open script of seed 9800074 passes now: see [the last known wrong answers](last-known-wrong-answers.md).
+
+## Seeds from 9910000
+
+111 seeds of 120 steps ran, four at a time on an overloaded machine, and 108 passed. None lost an edit. Both runs were stopped before their ranges ended, and the seeds that were running then are not counted.
+
+| Commit | Seeds | Passed |
+|---|---|---|
+| `45f7d8a0` | 9910000, 9910013, 9910025, 9910032 to 9910050, 9910100, 9910150 to 9910171, 9910189 to 9910199 | 54 of 56 |
+| `9faf4ea5`, with read-only files and the overlapped transfers | 9910200, 9910296 to 9910349 | 54 of 55 |
+
+| Seed | What happened | Change |
+|---|---|---|
+| 9910045 (`copied-unasked`) | A `restore` wrote a rescued move's destination, and an older file over the path to which its source had moved. No link recorded that move | It asks. `restore-of-a-move-whose-source-it-replaces` |
+| 9910047 (`move-untold`) | A merge from another scope brought two moves of one asset as a redirector and a new file. `lock --wait` warned of the redirector, but its target was the middle path, which no longer exists | None. That scope has no link between the two paths |
+| 9910328 (`sidecar-separated`) | A stock `git stash pop` followed a renamed sidecar, and gave the moved asset another asset's sidecar. The user committed that. After a rescue, `restore` put that version back without a question | None. The restored revision already had that state |

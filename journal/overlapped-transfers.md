@@ -42,3 +42,17 @@ The noise exceeds the gain. The traces are clearer: a sync has two sequential ro
 - **`lstat` relative to a directory's handle** (`os.Root`) did not lower the CPU time of `status`: 1.72 to 1.91 s before and 1.73 to 1.85 s after, in five alternating runs. `git status` itself took 1.07 s. It was not kept.
 - **Opening the packs on four goroutines** shows no gain in `lock` at this load. That clone had 118 packs, whose opening was most of the system calls before the first request.
 - The largest local steps that remain are the scan, and the write and rename of the index.
+
+## One run of `causal-bench clients`
+
+`--files 250000 --wide-directories 8 --directory-width 20000 --cores 0 --lock-rate 100 --push-rate 4 --gitea`, with the offices' links, took 17 minutes at a load of 150 to 800, about 9 of them for Gitea's part. It had no wrong answer.
+At that load a plain `lock` took 231 to 346 ms, so these figures do not show whether a target is met.
+
+| | Median, ms |
+|---|---|
+| `lock --sync`; with a carry; in the large working copy | 543; 1,073; 952 |
+| Handoff; from another branch | 460; 526 |
+| Whole cycle in the large working copy; on Gitea, which has no link delay | 1,995; 7,701 |
+| Clone of one directory, one sample. Its cause was not examined | 38,273 |
+
+At scale `small` without link delay, before these changes and at a load of 100 to 300, the whole cycle took 430 ms, and 2,130 ms on Gitea.
