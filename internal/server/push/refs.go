@@ -2,6 +2,7 @@ package push
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -12,7 +13,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// CheckRefNames refuses a ref that would capture or block the pushes of others. Each such ref can be deleted.
+// CheckRefNames refuses a ref that would capture or block the pushes of others, or that JSON cannot name. Each such ref can be deleted.
 func (p *Attempt) CheckRefNames(commands []gitproto.Command) error {
 	for _, command := range commands {
 		switch {
@@ -25,6 +26,9 @@ func (p *Attempt) CheckRefNames(commands []gitproto.Command) error {
 					" && git push origin " + explain.QuotePaths(":"+command.Ref)
 			}
 			return api.Refusef(api.CodeInvalid, "Git takes %s for the ref whose full name it ends with.\n%s", command.Ref, advice)
+		case !utf8.ValidString(command.Ref) && !p.IsServerMade && !p.Options.IsImport:
+			// Lock requests and a clone's record of its pushes are JSON, in which the name would become that of another ref.
+			return api.Refusef(api.CodeInvalid, "The name %q is not UTF-8. Push under another name, and delete this one if the server has it.", command.Ref)
 		case command.Old.IsZero() && !p.IsServerMade && !p.Options.IsImport && isReservedRef(command.Ref):
 			return api.Refusef(api.CodeInvalid, "The name %s is reserved. Use another name.", command.Ref)
 		}

@@ -39,3 +39,19 @@ func TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted(t *testing.T) {
 	_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("alice"), push.Input{Commands: []gitproto.Command{{Ref: existing, Old: base}}})
 	require.NoError(t, err)
 }
+
+func TestRefWhoseNameIsNotUTF8CanOnlyBeImportedAndDeleted(t *testing.T) {
+	t.Parallel()
+	replica, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"a.txt": "a"})
+	for _, name := range []string{"refs/heads/caf\xe9", "refs/tags/caf\xe9"} {
+		_, err := replica.PushCommit(t.Context(), "alice", name, base)
+		require.ErrorContains(t, err, `caf\xe9" is not UTF-8`)
+		imported := push.Input{Commands: []gitproto.Command{{Ref: name, New: base}}, Options: []string{api.PushOptionImport}}
+		_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("carol"), imported)
+		require.NoError(t, err)
+		_, err = replica.PushCommit(t.Context(), "alice", name, replica.BuildCommit(base, repotest.ContentsByPath{"a.txt": "b"}))
+		require.ErrorContains(t, err, "is not UTF-8")
+		_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("carol"), push.Input{Commands: []gitproto.Command{{Ref: name, Old: base}}})
+		require.NoError(t, err)
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/pushlog"
 	"causal.example/causal/internal/server/repo/repotest"
 	"causal.example/causal/internal/server/webhook"
@@ -59,9 +61,11 @@ func TestARefNameThatIsNotUTF8IsQuotedAsInThePushLog(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	pushes := f.addReceiver(api.WebhookEventPush)
-	f.PushFiles("caf\xe9", f.base, files{"notes.txt": "1"})
+	imported := push.Input{Commands: []gitproto.Command{{Ref: "refs/heads/caf\xe9", New: f.base}}, Options: []string{api.PushOptionImport}}
+	_, err := f.Receiver.Push(t.Context(), adminRequest, imported)
+	require.NoError(t, err)
 	const expected = `"refs/heads/caf\xe9"`
-	pushes.requireEvents("alice push " + expected)
+	pushes.requireEvents("admin import " + expected)
 	page, _, err := pushlog.List(t.Context(), f.Evaluator, adminRequest, pushlog.Query{Limit: 1, IsNewest: true})
 	require.NoError(t, err)
 	require.Equal(t, expected, page.Entries[0].Ref)
