@@ -42,7 +42,7 @@ Cells are the p50 / maximum of `git causal lock` in ms, over 11 s from 5 s after
 | a is starved | 182 / 184, 174 / 174, 176 / 177 | 181 / **416**, 179 / 180, 177 / **2,027** | 179 / 181, 175 / 177, 173 / 176 | 240: met at p50, missed in b in two runs |
 
 Leadership moved about 2 to 4 s after each fault. The slow commands in b were not traced. A likely cause is the sequence of faults: b's clone still remembered
-b as degraded, and so tried the starved a first.
+b as degraded, and so tried the starved a first. [Later runs](lock-request-cost.md#the-starved-leader) confirmed that, and found a second cause.
 
 ## Decisions
 
