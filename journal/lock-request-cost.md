@@ -62,7 +62,7 @@ So neither 50,000 requests/s nor 2.5 cores is reached.
 
 The method is that of [the quotas](quotas.md#pacing), with a profile of the flooded replica and the start time of each slow grant.
 
-In the first two runs, the six slowest grants in the flooded office all began in the flood's first second. In the six later, noisier runs, two to four of the six did, or all with a collection. In that second its 4,000 connections open, within 0.2 s.
+In the first two runs, the six slowest grants in the flooded office all began in the flood's first second. In the six later, noisier runs, two to four of the six did. In that second its 4,000 connections open, within 0.2 s.
 The replica uses 0.9 to 1.6 CPU seconds in the first 1.5 s, and 0.5 to 0.7 a second afterwards. The other users open a connection for each request, so they probably wait behind the flood's.
 One run had a collection in that second, and grants of 1.6 s. A connection has no user until its first request is read, so no quota can delay that work.
 A limit for each source address was not built, because it would delay everyone behind a load balancer.
