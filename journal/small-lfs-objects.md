@@ -26,6 +26,8 @@ directory and renamed them across directories, and Linux serializes both with lo
 The second row. Appending is ten times cheaper again, but the rest is 4 CPU seconds per 20,000 objects, or 0.07 cores in `mixed`. It would need a new format, an index and
 compaction, and a store could no longer be copied to a bucket file by file. `syncfs` also flushes large uploads, which delays the log, and exists only on Linux.
 
+The syncs of a group, but not its creates and renames, have since become [concurrent](import-uploads.md#groups-in-one-request-and-concurrent-syncs).
+
 ## A full backlog
 
 With that change, a profile of `mixed` still had 4.1 CPU seconds in `createSpool`, against 0.4 for the files of all groups. An upload that found its user's backlog full
