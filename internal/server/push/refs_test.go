@@ -43,8 +43,13 @@ func TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted(t *testing.T) {
 func TestRefWhoseNameIsNotUTF8CanOnlyBeImportedAndDeleted(t *testing.T) {
 	t.Parallel()
 	replica, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"a.txt": "a"})
+	_, err := replica.Database.Update(t.Context(), func(txn *state.Txn) error {
+		state.UserKey("carol").Put(txn, state.User{Name: "carol", Roles: map[string]state.Role{repotest.Repository: state.RoleAdmin}})
+		return nil
+	})
+	require.NoError(t, err)
 	for _, name := range []string{"refs/heads/caf\xe9", "refs/tags/caf\xe9"} {
-		_, err := replica.PushCommit(t.Context(), "alice", name, base)
+		_, err = replica.PushCommit(t.Context(), "alice", name, base)
 		require.ErrorContains(t, err, `caf\xe9" is not UTF-8`)
 		imported := push.Input{Commands: []gitproto.Command{{Ref: name, New: base}}, Options: []string{api.PushOptionImport}}
 		_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("carol"), imported)
