@@ -32,8 +32,10 @@ func (r *Report) writeSummary(output io.Writer) {
 	writePercentiles("submit", run.Total.Submits)
 	writePercentiles("fetch", run.Total.Fetches)
 	writePercentiles("large", run.Total.LargeEdits)
+	writePercentiles("bulk release", run.Total.BulkReleases)
 	writePercentiles("driver lateness", run.DriverLateness)
-	fmt.Fprintf(output, "\nrelease visible: p99 %.0f, max %.0f\ncores:", run.ReleaseVisibility.P99, run.ReleaseVisibility.Max)
+	fmt.Fprintf(output, "\nrelease visible: p99 %.0f, max %.0f, p99 from its reply %.0f\ncores:",
+		run.ReleaseVisibility.P99, run.ReleaseVisibility.Max, run.AcknowledgedVisibility.P99)
 	for _, usage := range run.Processes {
 		fmt.Fprintf(output, " %s %.2f", usage.Name, usage.Cores)
 	}

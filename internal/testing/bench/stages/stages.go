@@ -69,6 +69,9 @@ type Summary struct {
 	OutsideMarkP99 float64 `json:"outside_collection_p99_ms"`
 	// MarkMilliseconds has the duration of each mark phase of the follower.
 	MarkMilliseconds []float64 `json:"mark_ms"`
+	// GainMilliseconds is how much lower the p99 would be if each stage never exceeded its median.
+	GainMilliseconds []float64 `json:"p99_gain_ms"`
+	Episodes         []Episode `json:"episodes"`
 }
 
 // replicaEvents indexes the events of one replica.
@@ -144,6 +147,7 @@ func (r *replicaEvents) buildTransit(written, receipt probe.Event) transit {
 }
 
 type sample struct {
+	scheduled    int64
 	total        int64
 	durations    [stageCount]int64
 	transits     [2]transit
@@ -178,7 +182,8 @@ func joinGrant(grant Grant, followerName string, follower, leader *replicaEvents
 	// The wait for the previous apply counts as part of this one.
 	applyWait := max(previousApply.Time-writeFinished.Time, 0)
 	return sample{
-		total: grant.Received - grant.Scheduled,
+		scheduled: grant.Scheduled,
+		total:     grant.Received - grant.Scheduled,
 		durations: [stageCount]int64{
 			stageDriver:   grant.Sent - grant.Scheduled,
 			stageAccept:   started.Time - grant.Sent,
@@ -257,6 +262,7 @@ func Summarize(followerName string, grants []Grant, followerEvents, leaderEvents
 	divideTransits(samples)
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.total, right.total) })
 	summary.Bands = []Band{buildBand("p50", samples, 0.45, 0.55), buildBand("p90", samples, 0.88, 0.92), buildBand("p99", samples, 0.985, 0.995)}
+	summary.GainMilliseconds, summary.Episodes = estimateGains(samples), listEpisodes(samples)
 	summary.MarkPercent = buildBand("", samples, 0, 1).MarkPercent
 	if inside := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !s.overlapsMark }); len(inside) > 0 {
 		summary.Bands = append(summary.Bands, buildBand("all inside", inside, 0, 1))
@@ -274,6 +280,7 @@ func (s *Summary) WriteText(output io.Writer) {
 	for _, band := range s.Bands {
 		fmt.Fprintf(output, "  %s: %.1f, %.0f%% in collections\n", band.Name, band.Milliseconds, band.MarkPercent)
 	}
+	fmt.Fprintf(output, "  p99 gain at its median: %.1f\n  slowest 2%%, as start:grants*stage=ms: %s\n", s.GainMilliseconds, s.Episodes)
 	const maxListedCount = 12
 	fmt.Fprintf(output, "  %.1f%% overlap a collection, p99 outside %.1f ms; %d mark phases, ms: %.0f\n",
 		s.MarkPercent, s.OutsideMarkP99, len(s.MarkMilliseconds), s.MarkMilliseconds[:min(len(s.MarkMilliseconds), maxListedCount)])

@@ -75,5 +75,8 @@ func TestEachDelayOfASlowGrantIsAttributedToItsStage(t *testing.T) {
 		require.InDelta(t, 2, summary.MarkPercent, 0.01)
 		require.InDelta(t, 81, summary.OutsideMarkP99, 0.01)
 		require.Equal(t, 1, summary.UnjoinedCount)
+		expected[stageTrip] = 0
+		require.InDeltaSlice(t, expected, summary.GainMilliseconds, 0.01)
+		require.Equal(t, fmt.Sprintf("[98.0s:1*%[1]s=20 99.0s:1*%[1]s=20]", stageNames[stage]), fmt.Sprint(summary.Episodes))
 	}
 }
