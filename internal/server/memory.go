@@ -65,17 +65,33 @@ func (b memoryBudget) configureHeap(ctx context.Context) {
 	}
 }
 
-// populateAhead keeps populateAheadBytes resident above a large heap, which will grow into them, until ctx ends.
+// populateAhead keeps the memory that a large heap will soon grow into resident, until ctx ends.
 func (b memoryBudget) populateAhead(ctx context.Context, heap *hugepages.Range) {
-	const populateAheadBytes = 2 << 30
 	// The rest of goLimit is for the runtime's own memory.
 	maxBytes := b.goLimit / 10 * 9
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for timing.Sleep(ctx, limitUpdateInterval) {
-		if runtimemetrics.Read(samples); samples[0].Value.Uint64() >= largeHeapBytes {
-			heap.Populate(ctx, min(maxBytes, int64(samples[1].Value.Uint64())+populateAheadBytes))
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	for ctx.Err() == nil {
+		runtimemetrics.Read(samples)
+		previousAllocatedBytes := samples[2].Value.Uint64()
+		timing.Sleep(ctx, limitUpdateInterval)
+		runtimemetrics.Read(samples)
+		aheadBytes := selectPopulatedBytes(samples[0].Value.Uint64(), samples[2].Value.Uint64()-previousAllocatedBytes)
+		if aheadBytes > 0 {
+			heap.Populate(ctx, min(maxBytes, int64(samples[1].Value.Uint64()+aheadBytes)))
 		}
 	}
+}
+
+// selectPopulatedBytes returns how far above the heap memory should be resident, if the process has allocated
+// recentBytes in the last limitUpdateInterval. An idle replica thus takes no memory that it would not use.
+func selectPopulatedBytes(liveBytes, recentBytes uint64) uint64 {
+	const horizon, maxAheadBytes = 4 * time.Second, 2 << 30
+	if liveBytes < largeHeapBytes {
+		return 0
+	}
+	return min(recentBytes*uint64(horizon/limitUpdateInterval), maxAheadBytes)
 }
 
 // adjustGCPercent applies selectGCPercent until ctx ends.

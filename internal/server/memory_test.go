@@ -41,3 +41,10 @@ func TestOnlyALargeLiveHeapGrowsToTheMemoryLimit(t *testing.T) {
 	runtime.KeepAlive(live)
 	waitForPercent(smallHeapGCPercent)
 }
+
+func TestMemoryIsPopulatedInProportionToTheAllocationRate(t *testing.T) {
+	require.Zero(t, selectPopulatedBytes(largeHeapBytes, 0), "idle")
+	require.Zero(t, selectPopulatedBytes(largeHeapBytes-1, 1<<30), "small heap")
+	require.EqualValues(t, 16<<20, selectPopulatedBytes(largeHeapBytes, 1<<20))
+	require.EqualValues(t, 2<<30, selectPopulatedBytes(largeHeapBytes, 1<<30))
+}
