@@ -36,7 +36,7 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 			return nil, err
 		}
 	}
-	run := applyRun{store: s, view: View{revision: new(*start)}, event: &Event{}}
+	run := applyRun{store: s, view: View{revision: new(*start)}, event: &Event{}, usages: usageTable{}}
 	results := make([]uint64, len(commands))
 	for commandIndex, encoded := range commands {
 		if results[commandIndex], err = run.applyCommand(encoded); err != nil {
@@ -46,6 +46,7 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 		}
 	}
 	s.meta.AppliedIndex = index
+	s.getOpenOverlay().usageChanges.addUsages(run.usages)
 	s.publish(func(next *revision) { next.meta = s.meta })
 	if s.getOpenOverlay().isFull() {
 		s.sealOverlay()
@@ -63,6 +64,8 @@ type applyRun struct {
 	// view follows the run. Nobody else has its revision.
 	view  View
 	event *Event
+	// usages is the net change of the run, apart from that of stages.
+	usages usageTable
 }
 
 func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
@@ -202,7 +205,7 @@ func buildWrite(next *operation, index int, sequence uint64) (built *write, err 
 
 func (r *applyRun) addWrite(added *write) {
 	if hasUsage(added.key[0]) {
-		r.store.getOpenOverlay().usageChanges.replaceRecord(added.key, r.view.revision.findCountedRecord(added.key), added.decoded)
+		r.usages.replaceRecord(added.key, r.view.revision.findCountedRecord(added.key), added.decoded)
 	}
 	r.addBareWrite(added)
 	if file := added.file; file != nil && file.Lock != nil {

@@ -69,10 +69,7 @@ type sortedWrites struct {
 
 func newOverlay(start uint64, size int) *overlay {
 	buckets := make([]atomic.Pointer[write], (2*size/shardCount+1)*shardCount)
-	return &overlay{
-		start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{}),
-		usageChanges: usageChanges{usages: usageTable{}},
-	}
+	return &overlay{start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{})}
 }
 
 func (o *overlay) isFull() bool {

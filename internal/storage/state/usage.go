@@ -1,6 +1,9 @@
 package state
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // Resource is a kind of record that every replica keeps in memory, and of which each user has a quota.
 type Resource byte
@@ -71,30 +74,36 @@ func (u usageTable) addRecord(key string, decoded any, sign int64) {
 	}
 }
 
-// usageChanges is the net effect of an overlay's writes on the usageTable below it.
+// usageChanges is the net effect of an overlay's writes on the usageTable below it. Only Apply writes it. Every lock
+// request reads it, so a mutex would make Apply wait for each reader whose thread is descheduled.
 type usageChanges struct {
-	mutex  sync.Mutex
-	usages usageTable
+	// counters maps a UsageKey to its *usageCounters.
+	counters sync.Map
 }
 
-func (c *usageChanges) replaceRecord(key string, previous, next any) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.usages.replaceRecord(key, previous, next)
-}
+// usageCounters is a Usage whose fields change one after the other. Each field has a limit of its own.
+type usageCounters struct{ count, pathBytes atomic.Int64 }
 
 func (c *usageChanges) addUsages(changes usageTable) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	for key, change := range changes {
-		c.usages.addUsage(key, change, 1)
+		found, exists := c.counters.Load(key)
+		if !exists {
+			found = &usageCounters{}
+			c.counters.Store(key, found)
+		}
+		counters := found.(*usageCounters)
+		counters.count.Add(change.Count)
+		counters.pathBytes.Add(change.PathBytes)
 	}
 }
 
 func (c *usageChanges) getUsage(key UsageKey) Usage {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.usages[key]
+	found, exists := c.counters.Load(key)
+	if !exists {
+		return Usage{}
+	}
+	counters := found.(*usageCounters)
+	return Usage{counters.count.Load(), counters.pathBytes.Load()}
 }
 
 func hasUsage(table byte) bool { return table == tableFile || table == tableQueue || table == tableRef }
