@@ -43,7 +43,7 @@ func (r *replica) getStatus() core.Status {
 }
 
 func (r *replica) getLogOptions() wal.Options {
-	return wal.Options{FS: r.disk.log, Directory: "/log", SegmentBytes: 8 << 10}
+	return wal.Options{FS: r.disk.log, Directory: "/log", SegmentBytes: 8 << 10, IsSynchronous: true}
 }
 
 func (r *replica) openMachine() observedMachine {

@@ -33,6 +33,7 @@ func measureAppends(b *testing.B, commandCount int, appendRecord func(*wire.LogR
 	slices.Sort(latencies)
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(latencies[len(latencies)*999/1000].Seconds()*1000, "p99.9-ms")
 }
 
 func BenchmarkAppend(b *testing.B) {

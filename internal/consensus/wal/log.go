@@ -24,8 +24,8 @@ import (
 
 const (
 	defaultSegmentBytes = 16 << 20
-	// A segment is filled with zeros ahead of the records, in zeroFillSteps steps. A sync after an
-	// overwrite needs no file system journal commit, so it does not wait for other files' writes.
+	// A sync after an overwrite needs no file system journal commit, so it does not wait for other files' writes.
+	// A segment that had no spare file is therefore filled with zeros ahead of the records, in zeroFillSteps steps.
 	zeroFillSteps = 16
 	// maxRetainedBufferBytes limits the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 4 << 20
@@ -47,17 +47,25 @@ type Options struct {
 	// SegmentBytes is the preallocated size of a segment, 16 MiB by default. The last record of a
 	// segment may extend past it.
 	SegmentBytes int64
+	// IsSynchronous makes Append prepare and delete segments itself, so that a simulation is deterministic.
+	IsSynchronous bool
 }
 
 func (o Options) getSegmentPath(number uint64) string {
 	return o.FS.PathJoin(o.Directory, fmt.Sprintf(segmentNameFormat, number))
 }
 
-func (o Options) removeSegment(number uint64) error {
-	if err := o.FS.Remove(o.getSegmentPath(number)); err != nil {
-		return err
+// removeSegments durably deletes each segment before the next.
+func (o Options) removeSegments(numbers []uint64) error {
+	for _, number := range numbers {
+		if err := o.FS.Remove(o.getSegmentPath(number)); err != nil {
+			return err
+		}
+		if err := syncDirectory(o.FS, o.Directory); err != nil {
+			return err
+		}
 	}
-	return syncDirectory(o.FS, o.Directory)
+	return nil
 }
 
 func syncDirectory(fs vfs.FS, path string) error {
@@ -89,9 +97,13 @@ type Log struct {
 	base         *wire.LogBase
 	buffer       []byte
 	marker       *markerWriter
+	// spare is nil until the last segment is half full.
+	spare *spareFile
+	// removal deletes the segments that were last dropped from segments. It is nil before the first.
+	removal *fileTask
 }
 
-// Append stamps record, makes it durable and deletes the segments that its base makes obsolete. After an
+// Append stamps record, makes it durable and starts to delete the segments that its base makes obsolete. After an
 // error the caller must not append again, because a failed sync leaves the file's content unknown.
 func (l *Log) Append(record *wire.LogRecord) error {
 	if l.file == nil || l.offset >= l.options.SegmentBytes {
@@ -119,13 +131,18 @@ func (l *Log) Append(record *wire.LogRecord) error {
 	if err := l.marker.scheduleMove(l.getEnd()); err != nil {
 		return fmt.Errorf("rename the end marker of the log: %w", err)
 	}
+	if l.spare == nil && l.offset >= l.options.SegmentBytes/2 {
+		l.spare = l.options.startSpareFile()
+	}
 	return l.removeObsoleteSegments()
 }
 
 func (l *Log) getLastSegment() *segmentInfo { return &l.segments[len(l.segments)-1] }
 
 // Close closes the log. Call it once.
-func (l *Log) Close() error { return errors.Join(l.marker.stop(), l.closeSegment()) }
+func (l *Log) Close() error {
+	return errors.Join(l.marker.stop(), l.removal.waitForResult(), l.spare.discard(), l.closeSegment())
+}
 
 func (l *Log) closeSegment() error {
 	file := l.file
@@ -160,15 +177,39 @@ func (l *Log) trackRecord(record *wire.LogRecord, end int64) {
 	}
 }
 
+// removeObsoleteSegments returns the error of the previous removal. Removals never overlap, which keeps invariant 3.
 func (l *Log) removeObsoleteSegments() error {
+	if l.removal.isRunning() {
+		return nil
+	}
+	if err := l.removal.waitForResult(); err != nil {
+		return err
+	}
+	var numbers []uint64
 	for len(l.segments) > 1 && l.segments[0].highestIndex <= l.base.GetIndex()-l.base.GetArchivedCount() {
 		l.index.removeSegment(l.segments[0].number)
-		if err := l.options.removeSegment(l.segments[0].number); err != nil {
-			return err
-		}
-		l.segments = l.segments[1:]
+		numbers, l.segments = append(numbers, l.segments[0].number), l.segments[1:]
+	}
+	if len(numbers) > 0 {
+		l.removal = l.options.startTask(func() error { return l.options.removeSegments(numbers) })
 	}
 	return nil
+}
+
+// openNextFile returns the file of the next segment, its temporary path, and the number of zeros that it starts with.
+func (l *Log) openNextFile() (file vfs.File, path string, filledLength int64, err error) {
+	// A spare file that is still being filled serves a later segment.
+	if spare := l.spare; spare != nil && !spare.isRunning() {
+		if l.spare = nil; spare.waitForResult() == nil {
+			return spare.file, spare.path, l.options.SegmentBytes, nil
+		}
+	}
+	path = l.options.FS.PathJoin(l.options.Directory, temporaryName)
+	if file, err = l.options.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		// Not every file system can preallocate. A full disk is reported by a later write.
+		_ = file.Preallocate(0, l.options.SegmentBytes)
+	}
+	return file, path, 0, err
 }
 
 func (l *Log) startSegment() error {
@@ -177,8 +218,7 @@ func (l *Log) startSegment() error {
 		number = l.getLastSegment().number + 1
 	}
 	fs := l.options.FS
-	temporaryPath := fs.PathJoin(l.options.Directory, temporaryName)
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, temporaryPath, filledLength, err := l.openNextFile()
 	if err != nil {
 		return err
 	}
@@ -192,7 +232,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.salt, l.offset, l.filledLength = file, salt, length, length
+	l.file, l.salt, l.offset, l.filledLength = file, salt, length, max(length, filledLength)
 	l.segments = append(l.segments, segmentInfo{number: number})
 	return nil
 }
@@ -213,7 +253,5 @@ func (l *Log) initializeSegment(file vfs.File) (salt [saltBytes]byte, length int
 	if data, err = appendRecord(data, salt, &wire.LogRecord{State: l.state, Base: l.base}); err != nil {
 		return salt, 0, err
 	}
-	// Not every file system can preallocate. A full disk is reported by a later write.
-	_ = file.Preallocate(0, l.options.SegmentBytes)
 	return salt, int64(len(data)), writeDurably(file, data, 0)
 }

@@ -223,8 +223,8 @@ func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
 
 func TestMissingOrTruncatedSegmentIsCorruption(t *testing.T) {
 	for name, damage := range map[string]func(Options){
-		"first missing":  func(options Options) { require.NoError(t, options.removeSegment(1)) },
-		"middle missing": func(options Options) { require.NoError(t, options.removeSegment(2)) },
+		"first missing":  func(options Options) { require.NoError(t, options.removeSegments([]uint64{1})) },
+		"middle missing": func(options Options) { require.NoError(t, options.removeSegments([]uint64{2})) },
 		"middle truncated": func(options Options) {
 			data := readSegment(t, options, 2)
 			writeSegment(t, options, 2, data[:len(data)-1])

@@ -76,12 +76,7 @@ func Erase(options Options) error {
 	if err != nil {
 		return err
 	}
-	for _, number := range numbers {
-		if err := options.removeSegment(number); err != nil {
-			return err
-		}
-	}
-	return nil
+	return options.removeSegments(numbers)
 }
 
 func listSegments(options Options) ([]uint64, error) {
