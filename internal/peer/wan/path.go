@@ -116,6 +116,8 @@ type Path struct {
 	// lossRate is that of about the last lossSmoothing packets.
 	lossRate          float64
 	secondRepeatUntil time.Duration
+	// lossyUntil is lossHold after the last loss.
+	lossyUntil time.Duration
 	// quietAt is when the path is quiet again if it sends nothing more.
 	quietAt    time.Duration
 	statistics Statistics
@@ -207,7 +209,7 @@ func (p *Path) addFeedback(now time.Duration, class Class, report feedback) {
 	p.recentSentCount += float64(report.sentCount)
 	p.recentLostCount += float64(report.lostCount)
 	if report.lostCount > 0 {
-		p.quietAt = now + lossHold
+		p.quietAt, p.lossyUntil = now+lossHold, now+lossHold
 	}
 	p.lossRate += (float64(report.lostCount) - p.lossRate*float64(report.sentCount)) / float64(lossSmoothing+max(report.sentCount, 0))
 	if report.lostCount > 1 || p.lossRate > secondRepeatLossRate {

@@ -11,6 +11,11 @@ const (
 	precedenceShare = 0.5
 	// precedenceBurst makes up for a timer that fires late.
 	precedenceBurst = 4 * time.Millisecond
+	// A request waits for the bytes of such a connection, and at 0.1% loss a megabyte seldom arrives without a second
+	// round trip. So while it has nothing else to send, it repeats them once on a lossy path whose bulk rate is at
+	// least minBulkRepeatRate. The repeats may exceed that rate by maxBulkRepeatDebt.
+	minBulkRepeatRate = 40 * megabyte
+	maxBulkRepeatDebt = time.Millisecond
 )
 
 // SetPrecedence lets a Bulk connection send ahead of the others on its path. A path should have only one such.
@@ -34,4 +39,17 @@ func (p *precedence) chargePacket(now, nextTurnAt time.Duration, path *Path, byt
 	// Bytes that were sent in turn leave no debt.
 	p.busyUntil = min(max(p.busyUntil, now-precedenceBurst), now+precedenceBurst) + duration
 	return min(p.busyUntil, nextTurnAt)
+}
+
+// admitBulkRepeat reports whether a connection with precedence may repeat byteCount bytes, and charges them if so.
+func (p *Path) admitBulkRepeat(now time.Duration, byteCount int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	bulk := &p.limiters[bulkLimiter]
+	if now >= p.lossyUntil || p.hasQueue || bulk.rate < minBulkRepeatRate || bulk.busyUntil > now+maxBulkRepeatDebt {
+		return false
+	}
+	bulk.charge(now, byteCount)
+	p.statistics.RepeatedBytes += uint64(byteCount)
+	return true
 }

@@ -23,3 +23,28 @@ func TestPrecedenceGivesHalfOfTheRateBesideManyTransfers(t *testing.T) {
 		require.InDelta(t, expectedShare, s.measureRate(preferred, 3*time.Second)/linkRate, 0.15, "beside %d transfers", otherCount)
 	}
 }
+
+func TestPrecedenceRepeatsBytesOnlyOnAFastLossyPath(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		rate, lossRate float64
+		isRepeated     bool
+	}{
+		"fast and lossy": {rate: 125e6, lossRate: 0.001, isRepeated: true},
+		"without loss":   {rate: 125e6},
+		"slow":           {rate: 25e6, lossRate: 0.001},
+	} {
+		model := officeLink
+		model.rate, model.lossRate = test.rate, test.lossRate
+		s := newSimulation(t, 1, model)
+		s.runUntilRead(s.addTransfer(Bulk, int(2*test.rate)))
+		s.runFor(time.Second)
+		pieces := s.addFlow(Bulk, &flow{interval: 2 * time.Millisecond, messageBytes: 32 * kibibyte})
+		pieces.ends[0].precedence = &precedence{}
+		s.runFor(time.Second)
+		require.Equal(t, test.isRepeated, s.paths[0].GetStatistics().RepeatedBytes > 0, name)
+		if test.isRepeated {
+			require.Less(t, s.takeP99(pieces), 10*time.Millisecond)
+		}
+	}
+}

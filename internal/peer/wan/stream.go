@@ -173,7 +173,7 @@ func (s *stream) getSendTime(now time.Duration) time.Duration {
 	if s.sender.hasOriginals() {
 		earliest = min(earliest, s.pacedUntil)
 	}
-	if repeatAt := s.sender.getRepeatTime(); s.class == Urgent && repeatAt != never {
+	if repeatAt := s.sender.getRepeatTime(); (s.class == Urgent || s.precedence != nil) && repeatAt != never {
 		earliest = min(earliest, repeatAt+repeatSlack)
 	}
 	return earliest
@@ -240,10 +240,13 @@ func (s *stream) appendSegments(now time.Duration, buffer []byte) []byte {
 			s.pacedUntil = s.precedence.chargePacket(now, s.pacedUntil, s.path, len(buffer))
 		}
 	}
-	if s.class != Urgent {
+	if s.class != Urgent && s.precedence == nil {
 		return buffer
 	}
 	return s.sender.appendRepeats(buffer, now, func(round, byteCount int) bool {
-		return s.path.admitRepeat(now, round, byteCount, s.isOverTCP)
+		if s.class == Urgent {
+			return s.path.admitRepeat(now, round, byteCount, s.isOverTCP)
+		}
+		return round == 0 && !s.isOverTCP && !s.sender.hasOriginals() && s.path.admitBulkRepeat(now, byteCount)
 	})
 }
