@@ -20,8 +20,13 @@ const (
 	capacityLifetime, maxAgeFactor = 2 * time.Second, 8
 	// A transfer that is shorter than shortTransferDuration ends before the news of an excessive rate can return.
 	// For capacityHold after a measurement of the capacity, such transfers take at most heldShare of it.
-	shortTransferDuration, capacityHold = time.Second, 30 * time.Second
+	shortTransferDuration, capacityHold = time.Second, 5 * time.Minute
 	heldShare                           = 0.92
+	// maxTransferPause covers the wait for a retransmission that has closed the window.
+	maxTransferPause = 300 * time.Millisecond
+	// The queue of an overshoot grows with the gain. From fastRate on, a higher rate saves a short transfer little
+	// time, so its gain is at most maxFastGain.
+	fastRate, maxFastGain = 50 * megabyte, 0.06
 )
 
 // limiterSettings describe one kind of traffic. Rates are bytes per second.
@@ -50,17 +55,17 @@ type limiter struct {
 	episodeCapacity float64
 	// busyUntil is when the bytes charged so far have left at rate.
 	busyUntil time.Duration
-	// busySince is when the traffic resumed after its last pause.
-	busySince time.Duration
 	// holdUntil is when the effect of the last reduction can be seen.
 	holdUntil time.Duration
+	// The last transfer used the rate from transferStart to transferEnd. Small objects between transfers do not.
+	transferStart, transferEnd time.Duration
 	// sentBytes and wasLimited describe the current interval.
 	sentBytes  float64
 	wasLimited bool
 }
 
 func newLimiter(settings limiterSettings) limiter {
-	return limiter{limiterSettings: settings, rate: settings.initialRate, capacity: settings.initialRate, busyUntil: -time.Hour}
+	return limiter{limiterSettings: settings, rate: settings.initialRate, capacity: settings.initialRate, busyUntil: -time.Hour, transferEnd: -time.Hour}
 }
 
 func (l *limiter) getDuration(byteCount float64) time.Duration {
@@ -76,6 +81,28 @@ func (l *limiter) charge(now time.Duration, byteCount int) time.Duration {
 	l.sentBytes += float64(byteCount)
 	l.wasLimited = l.wasLimited || l.busyUntil > now
 	return l.busyUntil
+}
+
+// isUsed reports whether the traffic has used its rate in the current interval, which has lasted for duration.
+func (l *limiter) isUsed(duration time.Duration) bool {
+	// Bursts are limited at any rate, and would raise it without bound.
+	const minUtilization = 0.75
+	return l.wasLimited && l.sentBytes >= minUtilization*l.rate*duration.Seconds()
+}
+
+// trackTransfer is called at the end of each interval.
+func (l *limiter) trackTransfer(now, duration time.Duration) {
+	if !l.isUsed(duration) {
+		return
+	}
+	if now-l.transferEnd > maxTransferPause {
+		l.transferStart = now - duration
+	}
+	l.transferEnd = now
+}
+
+func (l *limiter) isInLongTransfer(now time.Duration) bool {
+	return now-l.transferEnd <= maxTransferPause && l.transferEnd-l.transferStart >= shortTransferDuration
 }
 
 // congestion is what a limiter needs to know of a congested interval.
@@ -97,12 +124,16 @@ func (l *limiter) reduceRate(now time.Duration, c congestion) {
 	}
 	// Heavy loss at twice the available rate needs no confirmation.
 	isOverflowing := c.isLossy && l.wasLimited && l.rate > 2*c.availableRate
-	if now < l.holdUntil && !isOverflowing || l.sentBytes == 0 {
+	// A transfer can end before the news of its queue returns, and the next one would repeat its rate.
+	hasCausedQueue := l.wasLimited || now < l.transferEnd+c.feedbackDelay
+	if now < l.holdUntil && !isOverflowing || l.sentBytes == 0 && !hasCausedQueue {
 		return
 	}
 	lowestRate := l.rate / l.maxGuessedReduction
 	if l.wasLimited {
 		lowestRate = l.rate / maxMeasuredReduction
+	}
+	if hasCausedQueue {
 		l.episodeCapacity = max(l.episodeCapacity, c.availableRate, l.minRate)
 	}
 	l.rate = max(min(backoffFactor*min(c.availableRate, l.rate), c.availableRate-c.drainRate), lowestRate, l.minRate)
@@ -117,7 +148,7 @@ func (l *limiter) hasYielded(fairRate float64) bool {
 
 // holdShortTransfer keeps a short transfer from building a queue. peakRate is the highest delivery rate of the link.
 func (l *limiter) holdShortTransfer(now time.Duration, peakRate float64) {
-	if l.capacityAt != 0 && now-l.capacityAt < capacityHold && l.busyUntil-l.busySince < shortTransferDuration {
+	if l.capacityAt != 0 && now-l.capacityAt < capacityHold && !l.isInLongTransfer(now) {
 		l.rate = min(l.rate, heldShare*max(l.capacity, peakRate))
 	}
 }
@@ -127,16 +158,16 @@ func (l *limiter) holdShortTransfer(now time.Duration, peakRate float64) {
 func (l *limiter) raiseRate(now, duration time.Duration, roundTripCount float64) {
 	l.episodeCapacity = 0
 	ratio := l.rate / l.capacity
-	// Bursts are limited at any rate, and would raise it without bound.
-	const minUtilization = 0.75
-	isUsed := l.wasLimited && l.sentBytes >= minUtilization*l.rate*duration.Seconds()
-	if !isUsed && ratio >= backoffFactor {
+	if !l.isUsed(duration) && ratio >= backoffFactor {
 		return
 	}
 	ageFactor := min(max(float64(now-l.capacityAt)/float64(capacityLifetime), 1), maxAgeFactor)
 	gain := ageFactor*l.minGain + max(approachGain*(1-ratio), departureGain*(ratio-1-departureMargin), 0)
 	if l.capacityAt == 0 {
 		gain = l.maxGain
+	}
+	if l.rate >= fastRate && !l.isInLongTransfer(now) {
+		gain = min(gain, maxFastGain)
 	}
 	l.rate = min(l.rate*math.Pow(1+min(gain, l.maxGain), roundTripCount), l.maxRate)
 }

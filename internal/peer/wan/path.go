@@ -61,8 +61,8 @@ var settingsByLimiter = [...]limiterSettings{
 
 // feedback is what one ack adds.
 type feedback struct {
-	// roundTrip is not positive if the ack has no new sample.
-	roundTrip time.Duration
+	// roundTrip is not positive if the ack has no new sample. sentAt is when the packet of that sample left.
+	roundTrip, sentAt time.Duration
 	// lostCount is negative if packets that counted as lost have arrived.
 	sentCount, lostCount int64
 	deliveredBytes       int64
@@ -73,11 +73,19 @@ type feedback struct {
 // interval accumulates feedback.
 type interval struct {
 	startedAt, firstSampleAt time.Duration
-	sampleCount              int
-	minRoundTrip             time.Duration
-	roundTripSum             time.Duration
-	deliveredBytes           int64
-	sentCount, lostCount     int64
+	// The interval has the acks of about the packets that left from firstSentAt to lastSentAt.
+	firstSentAt, lastSentAt time.Duration
+	sampleCount             int
+	minRoundTrip            time.Duration
+	roundTripSum            time.Duration
+	deliveredBytes          int64
+	sentCount, lostCount    int64
+}
+
+// getDeliveryRate returns at most the rate at which the bytes were sent. Acks that a pause of either process has
+// bunched together would otherwise show a capacity that the link does not have.
+func (i *interval) getDeliveryRate(now time.Duration) float64 {
+	return float64(i.deliveredBytes) / max(now-i.startedAt, i.lastSentAt-i.firstSentAt).Seconds()
 }
 
 // Path is the congestion state of all connections to one peer. It is safe for concurrent use.
@@ -165,7 +173,7 @@ func (p *Path) chargeOriginals(now time.Duration, class Class, byteCount, retran
 	l := &p.limiters[limiterByClass[class]]
 	if roundTrip := p.getRecentRoundTrip(); now-l.busyUntil > roundTrip {
 		// After a pause, the delivery rate says nothing of the link until these bytes have been acknowledged.
-		l.busySince, l.holdUntil = now, now+roundTrip+minIntervalDuration
+		l.holdUntil = now + roundTrip + minIntervalDuration
 	}
 	busyUntil := l.charge(now, byteCount)
 	if *turnBytes += byteCount; l.getDuration(float64(*turnBytes)) < turnDuration {
@@ -229,6 +237,7 @@ func (p *Path) addFeedback(now time.Duration, class Class, report feedback) {
 		current.firstSampleAt, current.minRoundTrip = now, report.roundTrip
 	}
 	current.sampleCount++
+	current.lastSentAt = max(current.lastSentAt, report.sentAt)
 	current.minRoundTrip = min(current.minRoundTrip, report.roundTrip)
 	current.roundTripSum += report.roundTrip
 	if current.sampleCount >= minIntervalSampleCount && now-current.firstSampleAt >= minIntervalDuration {
@@ -257,14 +266,14 @@ func (p *Path) finishInterval(now time.Duration) {
 	o := observation{
 		duration:        now - finished.startedAt,
 		roundTripGrowth: finished.minRoundTrip - cmp.Or(p.lastMinRoundTrip, finished.minRoundTrip),
-		deliveredBytes:  float64(finished.deliveredBytes),
+		deliveryRate:    finished.getDeliveryRate(now),
 		lossRate:        min(max(float64(finished.lostCount)/float64(max(finished.sentCount, 1)), 0), 1),
 		feedbackDelay:   finished.minRoundTrip + 2*minIntervalDuration,
 		hasQueue:        p.hasQueue,
 		isLossy:         isLossAbove(congestionLossRate, p.recentLostCount, p.recentSentCount),
 		isBulkLimited:   p.limiters[bulkLimiter].wasLimited,
 	}
-	p.deliveryRate += (o.deliveredBytes/o.duration.Seconds() - p.deliveryRate) / deliverySmoothing
+	p.deliveryRate += (o.deliveryRate - p.deliveryRate) / deliverySmoothing
 	fairRates := p.divideFairRate(o.duration)
 	repeats, bulk := &p.limiters[repeatLimiter], &p.limiters[bulkLimiter]
 	if repeats.wasLimited || bulk.wasLimited {
@@ -289,7 +298,7 @@ func (p *Path) finishInterval(now time.Duration) {
 	}
 	p.advanceBase(now, finished.minRoundTrip)
 	p.statistics.QueueDelay = queueDelay
-	p.current, p.lastMinRoundTrip = interval{startedAt: now}, finished.minRoundTrip
+	p.current, p.lastMinRoundTrip = interval{startedAt: now, firstSentAt: finished.lastSentAt, lastSentAt: finished.lastSentAt}, finished.minRoundTrip
 }
 
 // divideFairRate returns, for each limiter, what more important traffic has left of the fair rate in the last duration.
@@ -308,6 +317,7 @@ func (p *Path) adjustRates(now time.Duration, o observation, queueDelay time.Dur
 	roundTripCount := min(float64(o.duration)/float64(max(p.getRoundTrip(), minIntervalDuration)), 1)
 	for index, fairRate := range p.divideFairRate(o.duration) {
 		l := &p.limiters[index]
+		l.trackTransfer(now, o.duration)
 		isCongested := queueDelay-2*max(p.jitter, p.idleJitter) > l.maxQueueDelay
 		switch index {
 		case urgentLimiter:

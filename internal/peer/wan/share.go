@@ -47,7 +47,7 @@ type observation struct {
 	duration time.Duration
 	// roundTripGrowth is the change of the round trip since the previous interval.
 	roundTripGrowth time.Duration
-	deliveredBytes  float64
+	deliveryRate    float64
 	lossRate        float64
 	// feedbackDelay is how long a change of rate takes to show.
 	feedbackDelay     time.Duration
@@ -93,9 +93,8 @@ func (s *share) addObservation(now time.Duration, o observation) {
 	addSample := func(average *float64, sample float64, smoothing time.Duration) {
 		*average += (sample - *average) * float64(o.duration) / float64(o.duration+smoothing)
 	}
-	// Acks that a pause has bunched together do not show a higher rate than that at which their packets were sent.
 	sendDuration := max(o.duration-o.roundTripGrowth, 0)
-	addSample(&s.deliveryRate, o.deliveredBytes/max(o.duration, sendDuration).Seconds(), shortSmoothing)
+	addSample(&s.deliveryRate, o.deliveryRate, shortSmoothing)
 	passRatio := (1 - o.lossRate) * float64(sendDuration) / float64(o.duration)
 	addSample(&s.passRatio, passRatio, passSmoothing)
 	addSample(&s.longPassRatio, passRatio, longSmoothing)

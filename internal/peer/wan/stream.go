@@ -136,7 +136,7 @@ func (s *stream) receivePacket(now time.Duration, data []byte) bool {
 func (s *stream) applyAck(now time.Duration, a ack) {
 	report := feedback{deliveredBytes: int64(a.byteCount - s.lastAck.byteCount)}
 	if a.echoNumber > s.lastAck.echoNumber {
-		report.roundTrip = now - a.echoSentAt - a.echoDelay
+		report.roundTrip, report.sentAt = now-a.echoSentAt-a.echoDelay, a.echoSentAt
 	}
 	if !s.isOverTCP && !s.hasStalled {
 		report.sentCount = int64(a.echoNumber - s.lastAck.echoNumber)
