@@ -180,9 +180,7 @@ func (n *Network) dialRaft(ctx context.Context, address Address, class wan.Class
 	if err != nil {
 		return nil, err
 	}
-	if class == wan.Bulk {
-		wan.SetPrecedence(conn.NetConn())
-	}
+	wan.SetPrecedence(conn.NetConn())
 	go n.reconnectWhenLong(address, conn.NetConn())
 	return newRaftConn(conn, true, windowBytes)
 }

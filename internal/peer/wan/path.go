@@ -190,7 +190,7 @@ func (p *Path) isQuiet(now time.Duration) bool {
 }
 
 // admitRepeat reports whether a segment may be repeated for the round with this index, and charges it if so.
-func (p *Path) admitRepeat(now time.Duration, round, byteCount int, isOverTCP bool) bool {
+func (p *Path) admitRepeat(now time.Duration, round, byteCount int, isOverTCP, hasPrecedence bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// TCP does not tell its losses, and one of them stalls many segments.
@@ -199,8 +199,11 @@ func (p *Path) admitRepeat(now time.Duration, round, byteCount int, isOverTCP bo
 	}
 	repeats := &p.limiters[repeatLimiter]
 	// Second repeats leave half of the burst to first ones, which matter more.
-	reserve := repeats.getDuration(float64(round) * repeats.minBurstBytes / 2)
-	if repeats.busyUntil+reserve > now {
+	reservedBytes := float64(round) * repeats.minBurstBytes / 2
+	if !hasPrecedence {
+		reservedBytes = max(reservedBytes, precedenceRepeatBytes)
+	}
+	if repeats.busyUntil+repeats.getDuration(reservedBytes) > now {
 		repeats.wasLimited = true
 		return false
 	}

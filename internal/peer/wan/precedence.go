@@ -16,9 +16,12 @@ const (
 	// least minBulkRepeatRate. The repeats may exceed that rate by maxBulkRepeatDebt.
 	minBulkRepeatRate = 40 * megabyte
 	maxBulkRepeatDebt = time.Millisecond
+	// precedenceRepeatBytes of the burst of repeats are left to Urgent connections with precedence.
+	precedenceRepeatBytes = 64 * kibibyte
 )
 
 // SetPrecedence lets a Bulk connection send ahead of the others on its path. A path should have only one such.
+// An Urgent connection keeps its first repeats while a large message of another exhausts their rate.
 func SetPrecedence(connection net.Conn) {
 	if c, isPaced := connection.(*conn); isPaced {
 		c.mutex.Lock()

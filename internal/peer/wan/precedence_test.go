@@ -48,3 +48,15 @@ func TestPrecedenceRepeatsBytesOnlyOnAFastLossyPath(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentConnectionWithPrecedenceKeepsItsRepeatsBesideALargeMessage(t *testing.T) {
+	t.Parallel()
+	model := officeLink
+	model.lossRate = 0.005
+	s := newSimulation(t, 1, model)
+	messages := s.addMessages()
+	messages.ends[0].precedence = &precedence{}
+	s.addFlow(Urgent, &flow{interval: 10 * time.Millisecond, messageBytes: 120 * kibibyte})
+	s.runFor(5 * time.Second)
+	require.Less(t, s.takeP99(messages), 15*time.Millisecond)
+}

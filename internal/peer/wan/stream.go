@@ -236,7 +236,7 @@ func (s *stream) appendSegments(now time.Duration, buffer []byte) []byte {
 		var retransmittedBytes int
 		buffer, retransmittedBytes = s.sender.appendOriginals(buffer, now)
 		s.pacedUntil = s.path.chargeOriginals(now, s.class, len(buffer), retransmittedBytes, &s.turnBytes)
-		if s.precedence != nil {
+		if s.class == Bulk && s.precedence != nil {
 			s.pacedUntil = s.precedence.chargePacket(now, s.pacedUntil, s.path, len(buffer))
 		}
 	}
@@ -245,7 +245,7 @@ func (s *stream) appendSegments(now time.Duration, buffer []byte) []byte {
 	}
 	return s.sender.appendRepeats(buffer, now, func(round, byteCount int) bool {
 		if s.class == Urgent {
-			return s.path.admitRepeat(now, round, byteCount, s.isOverTCP)
+			return s.path.admitRepeat(now, round, byteCount, s.isOverTCP, s.precedence != nil)
 		}
 		return round == 0 && !s.isOverTCP && !s.sender.hasOriginals() && s.path.admitBulkRepeat(now, byteCount)
 	})
