@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"causal.example/causal/internal/probe"
 )
@@ -69,6 +70,8 @@ type Summary struct {
 	OutsideMarkP99 float64 `json:"outside_collection_p99_ms"`
 	// MarkMilliseconds has the duration of each mark phase of the follower.
 	MarkMilliseconds []float64 `json:"mark_ms"`
+	// MarkStartSeconds has their starts, which count as Episode.StartSeconds does.
+	MarkStartSeconds []float64 `json:"mark_start_s"`
 	// GainMilliseconds is how much lower the p99 would be if each stage never exceeded its median.
 	GainMilliseconds []float64 `json:"p99_gain_ms"`
 	Episodes         []Episode `json:"episodes"`
@@ -253,16 +256,18 @@ func Summarize(followerName string, grants []Grant, followerEvents, leaderEvents
 		}
 	}
 	summary := &Summary{Office: followerName, JoinedCount: len(samples), UnjoinedCount: len(grants) - len(samples), StageNames: stageNames}
-	for _, mark := range follower.byKind[probe.MarkFinished] {
-		summary.MarkMilliseconds = append(summary.MarkMilliseconds, toMilliseconds(mark.Time-mark.Value))
-	}
 	if len(samples) == 0 {
 		return summary
+	}
+	origin := slices.MinFunc(samples, compareSchedules).scheduled
+	for _, mark := range follower.byKind[probe.MarkFinished] {
+		summary.MarkMilliseconds = append(summary.MarkMilliseconds, toMilliseconds(mark.Time-mark.Value))
+		summary.MarkStartSeconds = append(summary.MarkStartSeconds, time.Duration(mark.Value-origin).Seconds())
 	}
 	divideTransits(samples)
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.total, right.total) })
 	summary.Bands = []Band{buildBand("p50", samples, 0.45, 0.55), buildBand("p90", samples, 0.88, 0.92), buildBand("p99", samples, 0.985, 0.995)}
-	summary.GainMilliseconds, summary.Episodes = estimateGains(samples), listEpisodes(samples)
+	summary.GainMilliseconds, summary.Episodes = estimateGains(samples), listEpisodes(samples, origin)
 	summary.MarkPercent = buildBand("", samples, 0, 1).MarkPercent
 	if inside := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !s.overlapsMark }); len(inside) > 0 {
 		summary.Bands = append(summary.Bands, buildBand("all inside", inside, 0, 1))
@@ -282,6 +287,7 @@ func (s *Summary) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "  p99 gain at its median: %.1f\n  slowest 2%%, as start:grants*stage=ms: %s\n", s.GainMilliseconds, s.Episodes)
 	const maxListedCount = 12
-	fmt.Fprintf(output, "  %.1f%% overlap a collection, p99 outside %.1f ms; %d mark phases, ms: %.0f\n",
-		s.MarkPercent, s.OutsideMarkP99, len(s.MarkMilliseconds), s.MarkMilliseconds[:min(len(s.MarkMilliseconds), maxListedCount)])
+	listedCount := min(len(s.MarkMilliseconds), maxListedCount)
+	fmt.Fprintf(output, "  %.1f%% overlap a collection, p99 outside %.1f ms; %d mark phases, ms: %.0f, from s: %.1f\n",
+		s.MarkPercent, s.OutsideMarkP99, len(s.MarkMilliseconds), s.MarkMilliseconds[:listedCount], s.MarkStartSeconds[:listedCount])
 }

@@ -29,11 +29,11 @@ func (e Episode) String() string {
 	return fmt.Sprintf("%.1fs:%d*%s=%.0f", e.StartSeconds, e.GrantCount, e.Stage, e.Milliseconds)
 }
 
+func compareSchedules(left, right sample) int { return cmp.Compare(left.scheduled, right.scheduled) }
+
 // listEpisodes returns the episodes with the most grants, in that order. sorted is in the order of total.
-func listEpisodes(sorted []sample) []Episode {
-	compareTimes := func(left, right sample) int { return cmp.Compare(left.scheduled, right.scheduled) }
-	origin := slices.MinFunc(sorted, compareTimes).scheduled
-	tail := slices.SortedFunc(slices.Values(sorted[int((1-tailShare)*float64(len(sorted))):]), compareTimes)
+func listEpisodes(sorted []sample, origin int64) []Episode {
+	tail := slices.SortedFunc(slices.Values(sorted[int((1-tailShare)*float64(len(sorted))):]), compareSchedules)
 	var episodes []Episode
 	for len(tail) > 0 {
 		count := 1
