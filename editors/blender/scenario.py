@@ -6,11 +6,13 @@ flag in a saved file. So the first edit, which later steps must load as unmodifi
 
 import resource
 import signal
+import struct
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import addon_utils
 import bpy
@@ -80,6 +82,36 @@ def prepare_save_without_disk_space() -> None:
         handle_save_start()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def write_auto_save(auto_save_path: Path) -> None:
+    """Writes what background mode never does: a copy for which no handler runs, with the open file's path at the end of its GLOB block."""
+    handlers = bpy.app.handlers
+    save_pre, save_post = handlers.save_pre[:], handlers.save_post[:]
+    del handlers.save_pre[:], handlers.save_post[:]
+    bpy.ops.wm.save_as_mainfile(filepath=str(auto_save_path), copy=True, compress=False)
+    handlers.save_pre[:], handlers.save_post[:] = save_pre, save_post
+    content = bytearray(auto_save_path.read_bytes())
+    header_size, path_size = 24, 1024
+    block_offset = content.index(b"GLOB")
+    end_offset = block_offset + header_size + struct.unpack_from("<i", content, block_offset + 4)[0]
+    content[end_offset - path_size : end_offset] = bpy.data.filepath.encode().ljust(path_size, b"\0")
+    auto_save_path.write_bytes(content)
+
+
+def run_once(handlers: list[Any], index: int, action: Callable[[], object]) -> None:
+    """Inserts a handler at index, which calls action at the next event only."""
+    actions = [action]
+    handlers.insert(index, bpy.app.handlers.persistent(lambda *_arguments: actions and actions.pop()()))
+
+
+def run_catch_up(path: Path) -> None:
+    subprocess.run(["git", "causal", "lock", "--sync", str(path)], check=True)
+
+
+def expect_outdated_data() -> None:
+    expect_state("locked")
+    expect_refusal(lambda: bpy.ops.causal.submit(message="Undo the newer edit"), OUTDATED_MESSAGE)
 
 
 def create_file(path: Path) -> None:
@@ -197,7 +229,73 @@ def save_stale_file(path: Path) -> None:
     assert [remedy.commands[0][2] for remedy in session.list_remedies()] == ["rescue"]
 
 
-STEPS = (create_file, lock_and_edit, submit_for_waiter, wait_and_catch_up, catch_up, save_stale_file)
+def recover_auto_saves(path: Path) -> None:
+    auto_save_path = path.with_name("autosave.blend")
+    open_file(path)
+    add_object("Old sketch", is_modified=False)
+    write_auto_save(auto_save_path)
+    bpy.ops.wm.read_homefile()
+    run_catch_up(path)
+    wait_until(lambda: time.time() > path.stat().st_ctime + 1)  # Only the marker can show that the data is outdated.
+    poll_session()
+    bpy.ops.wm.recover_auto_save(filepath=str(auto_save_path))
+    expect_outdated_data()
+    bpy.ops.causal.reload()
+    assert list_objects() == ["Crates", "Lamps"]
+    assert list_saved_objects(path.with_suffix(".unsaved-1.blend")) == ["Old sketch"]
+
+    # An auto save of the current version is unsaved work, although Blender does not mark it as modified.
+    add_object("Recovered", is_modified=False)
+    write_auto_save(auto_save_path)
+    bpy.ops.wm.recover_auto_save(filepath=str(auto_save_path))
+    expect_state("locked")
+    expect_refusal(bpy.ops.causal.unlock, "unsaved work")
+    bpy.ops.causal.submit(message="Add the recovered object")
+    expect_state("unlocked")
+    assert list_saved_objects(path) == ["Crates", "Lamps", "Recovered"]
+    assert b"_causal" not in path.read_bytes()
+
+
+def catch_up_during_load(path: Path) -> None:
+    run_once(bpy.app.handlers.load_post, 0, lambda: run_catch_up(path))
+    open_file(path)
+    assert list_objects() == []
+    expect_outdated_data()
+    bpy.ops.causal.reload()
+    assert list_objects() == ["Crates", "Lamps"]
+    bpy.ops.causal.unlock()
+    expect_state("unlocked")
+
+
+def catch_up_during_save(path: Path) -> None:
+    open_file(path)
+    add_object("Old sketch", is_modified=False)
+    # The catch-up replaces the file after the add-on's handler, and the index is still locked when the save ends.
+    lock_path = Path(".git/index.lock")
+    run_once(bpy.app.handlers.save_pre, len(bpy.app.handlers.save_pre), lambda: run_catch_up(path))
+    run_once(bpy.app.handlers.save_post, 0, lock_path.touch)
+    bpy.ops.wm.save_mainfile()
+    expect_refusal(lambda: bpy.ops.causal.submit(message="Undo the newer edit"), "Git is updating")
+    lock_path.unlink()
+    expect_outdated_data()
+    assert list_saved_objects(path) == ["Crates", "Lamps"]
+    assert list_saved_objects(path.with_suffix(".unsaved-1.blend")) == ["Old sketch"]
+    bpy.ops.causal.reload()
+    bpy.ops.causal.unlock()
+    expect_state("unlocked")
+
+
+STEPS = (
+    create_file,
+    lock_and_edit,
+    submit_for_waiter,
+    wait_and_catch_up,
+    catch_up,
+    save_stale_file,
+    recover_auto_saves,
+    catch_up_during_load,
+    catch_up_during_save,
+)
 
 if __name__ == "__main__":
     step_name, file_name = sys.argv[sys.argv.index("--") + 1 :]

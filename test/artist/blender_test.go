@@ -36,6 +36,7 @@ func TestTwoOfficesShareABlendFileThroughTheAddOn(t *testing.T) {
 	alice.runCausal("submit", "-m", "Track Blender files")
 	require.NoError(t, alice.runBlender(t.Context(), "create_file"))
 	bob, carol := studio.joinWithClone("bob", "b"), studio.joinWithClone("carol", "c")
+	loadClone, saveClone, recoveryClone := studio.joinWithClone("carol", "a"), studio.joinWithClone("carol", "a"), studio.joinWithClone("carol", "a")
 	require.NoError(t, alice.runBlender(t.Context(), "lock_and_edit"))
 	alicesContent := alice.ReadFile(blendFile)
 
@@ -54,4 +55,12 @@ func TestTwoOfficesShareABlendFileThroughTheAddOn(t *testing.T) {
 	require.NoError(t, alice.runBlender(t.Context(), "save_stale_file"))
 	require.NoError(t, carol.runBlender(t.Context(), "catch_up"))
 	studio.expectLocks(blendFile + ":carol")
+
+	// Each of these clones has the first version, which Blender keeps in memory after a catch-up.
+	carol.runCausal("unlock", blendFile)
+	saveClone.runCausal("edit", blendFile)
+	require.NoError(t, loadClone.runBlender(t.Context(), "catch_up_during_load"))
+	require.NoError(t, saveClone.runBlender(t.Context(), "catch_up_during_save"))
+	require.NoError(t, recoveryClone.runBlender(t.Context(), "recover_auto_saves"))
+	studio.expectLocks()
 }

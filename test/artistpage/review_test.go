@@ -1,6 +1,7 @@
 package artistpage_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -47,6 +48,34 @@ func TestClickActsOnlyOnTheStateThatItWasMeantFor(t *testing.T) {
 	require.NoError(t, modesLock.Unlock())
 	bob.waitForText("#results", "has changed since you clicked Submit")
 	s.expectHarborOnMain(harbor + " v0")
+}
+
+func TestSubmitOfAllChangesRefusesChangesThatThePageDidNotShow(t *testing.T) {
+	const fileCount, lastPath = 1001, "Notes/1000.txt"
+	s := newStudio(t)
+	shell := s.cloneAs("bob", "c")
+	for index := range fileCount {
+		shell.WriteFile(fmt.Sprintf("Notes/%04d.txt", index), "reviewed")
+	}
+	base := shell.RunGit("rev-parse", "HEAD")
+	bob := openPage(t, shell, "Maps")
+	bob.waitForText("#own-files", "And 1 file more")
+
+	// The request of the click is delayed until a file has changed.
+	bob.evaluateScript(`window.sendNow = fetch, window.fetch = (path, options) => options?.method != "POST" ? sendNow(path, options) :
+		new Promise(resolve => window.sendDelayed = () => resolve(sendNow(path, options))), ""`)
+	bob.submit("Submit all changes", "Add the notes")
+	bob.waitForScript(`"sendDelayed" in window`)
+	bob.WriteFile(lastPath, "saved after the click")
+	bob.WriteFile("Notes/unreviewed.txt", "") // A status that counts this file also has the size of lastPath. It is empty, so no status sees it half written.
+	bob.evaluateScript(`window.fetch = sendNow, sendDelayed(), ""`)
+	bob.waitForText("#results", "Your changes differ from those that the page showed")
+	require.Equal(t, base, bob.RunGit("rev-parse", "HEAD"))
+
+	bob.waitForText("#own-files", "And 2 files more")
+	bob.submit("Submit all changes", "Add the notes")
+	bob.waitForText("#results", "Submitted to main")
+	require.Equal(t, "saved after the click", bob.RunGit("show", "origin/main:"+lastPath))
 }
 
 func TestSubmitPublishesExactlyTheCheckedFilesInEveryTab(t *testing.T) {

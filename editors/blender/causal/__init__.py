@@ -25,13 +25,18 @@ def get_open_path() -> Path | None:
 
 @persistent
 def handle_load(*_arguments: Any) -> None:
-    session.open_file(get_open_path())
+    session.finish_load(get_open_path())
+
+
+def follow_open_file() -> None:
+    """Follows a file that was loaded before the add-on was enabled. Its version in memory is unknown."""
+    if session.document is None:
+        session.open_file(get_open_path())
 
 
 @persistent
 def handle_save_start(*_arguments: Any) -> None:
-    if session.document is not None:
-        session.document.prepare_save()
+    session.prepare_save()
 
 
 @persistent
@@ -64,12 +69,13 @@ def register() -> None:
     for handlers, handler in HANDLERS:
         handlers.append(handler)
     # bpy.data is inaccessible during registration, so a timer examines the file that is already open.
-    bpy.app.timers.register(handle_load)
+    bpy.app.timers.register(follow_open_file)
     bpy.app.timers.register(poll_session, first_interval=POLL_INTERVAL_SECONDS, persistent=True)
 
 
 def unregister() -> None:
     session.open_file(None)
+    session.update_marker()
     if bpy.app.timers.is_registered(poll_session):
         bpy.app.timers.unregister(poll_session)
     for handlers, handler in HANDLERS:

@@ -70,6 +70,16 @@ def read_head(root: Path) -> bytes:
     return query_git(root, "rev-parse", "--show-toplevel", "HEAD", "--symbolic-full-name", "HEAD")
 
 
+def read_index_entry(path: Path) -> bytes:
+    """Returns a value that identifies the staged version of path."""
+    return query_git(path.parent, "--literal-pathspecs", "ls-files", "--stage", "--", path.name)
+
+
+def find_index_lock(root: Path) -> Path:
+    """Returns the path of the file that exists while a command updates the working copy at root."""
+    return root / os.fsdecode(query_git(root, "rev-parse", "--git-path", "index.lock").rstrip(b"\n") or b".git/index.lock")
+
+
 def query_git(root: Path, *arguments: str) -> bytes:
     """Returns the standard output of a local Git command, which is empty if Git cannot run."""
     try:

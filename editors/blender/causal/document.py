@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import bpy
 
-# The size and mtime of a file, or None if it is absent. A change of the mode alters neither.
-Signature = tuple[int, int] | None
+from .client import find_index_lock, query_git, read_index_entry
+from .version import UNKNOWN_SIGNATURE, Signature, is_unchanged_since, read_marker, read_signature, write_marker
 
 
 class UnsavedImagesError(Exception):
@@ -24,14 +24,6 @@ class Backup(NamedTuple):
     signature: Signature
 
 
-def read_signature(path: Path) -> Signature:
-    try:
-        status = path.stat()
-    except OSError:
-        return None
-    return status.st_size, status.st_mtime_ns
-
-
 def list_unsaved_images() -> list[str]:
     return [image.name for image in bpy.data.images if image.is_dirty]
 
@@ -41,36 +33,66 @@ def refuse_unsaved_images(consequence: str) -> None:
         raise UnsavedImagesError(f"Save or pack these images first, or {consequence}: {', '.join(images)}")
 
 
-def has_unsaved_work() -> bool:
-    return bool(bpy.data.is_dirty or list_unsaved_images())
-
-
 class Document:
-    """Tracks the file at path, which Blender has just loaded or saved."""
+    """Tracks the file at path, in the working copy at root. The version in memory is unknown until finish_load or finish_save."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, root: Path) -> None:
         self.path = path
-        self._loaded_signature = read_signature(path)
+        self._index_lock_path = find_index_lock(root)
+        self._loaded_signature = UNKNOWN_SIGNATURE
+        # The file's signature at the last call of is_outdated, which precedes the next load.
+        self._observed_signature: Signature = None
+        # Blender does not mark the data as modified after a recovery, or after a save that a catch-up has replaced.
+        self._has_unsaved_data = False
+        self._is_reloading = False
+        # The result of read_index_entry before the oldest save that verify_save has not examined.
+        self._entry_before_save: bytes | None = None
         # Set between prepare_save and restore_backup, if the document is outdated.
         self._backup: Backup | None = None
 
+    def finish_load(self, previous: "Document | None", earliest_start_time: float) -> None:
+        """Identifies the loaded version, if it is provable. previous was open before the load, which began after earliest_start_time."""
+        signature = read_signature(self.path)
+        was_observed = previous is not None and (previous.path, previous._observed_signature) == (self.path, signature)
+        # A reload reads path itself. A marker in that file is from a save without the add-on.
+        if not (previous is not None and previous._is_reloading) and (marker := read_marker()):
+            self._loaded_signature, self._has_unsaved_data = marker, True
+        elif signature is not None and (was_observed or is_unchanged_since(self.path, earliest_start_time)):
+            self._loaded_signature = signature
+
+    def update_marker(self) -> None:
+        write_marker(self._loaded_signature)
+
     def is_outdated(self) -> bool:
-        """Reports whether another program, such as a catch-up, has replaced or removed the file since Blender read it."""
-        return read_signature(self.path) != self._loaded_signature
+        """Reports that the file is not provably the version from which the data in memory derives, as after a catch-up."""
+        self._observed_signature = read_signature(self.path)
+        return self._observed_signature != self._loaded_signature
+
+    def is_modified(self) -> bool:
+        return bool(bpy.data.is_dirty or self._has_unsaved_data)
+
+    def has_unsaved_work(self) -> bool:
+        return self.is_modified() or bool(list_unsaved_images())
 
     def reload(self) -> Path | None:
         """Loads the file again. Unsaved work is first written to a copy, whose path is returned."""
         refuse_unsaved_images("the reload would discard their changes")
         copy_path = None
-        if bpy.data.is_dirty:
+        if self.is_modified():
             copy_path = self._choose_copy_path()
             bpy.ops.wm.save_as_mainfile(filepath=str(copy_path), copy=True)  # It raises RuntimeError if the write fails.
-        bpy.ops.wm.open_mainfile(filepath=str(self.path), load_ui=False)
+        self._observed_signature, self._is_reloading = read_signature(self.path), True
+        try:
+            bpy.ops.wm.open_mainfile(filepath=str(self.path), load_ui=False)
+        finally:
+            self._is_reloading = False
         return copy_path
 
     def prepare_save(self) -> None:
         """Backs up a newer file before a save. A handler can neither cancel the save nor, in Blender 3.4, learn its target."""
         self.restore_backup()
+        if self._entry_before_save is None:
+            self._entry_before_save = read_index_entry(self.path)
         if not self.is_outdated() or not self.path.exists():
             return
         signature = read_signature(self.path)
@@ -83,9 +105,31 @@ class Document:
 
     def finish_save(self) -> Path | None:
         """Follows a save to path, or of a copy. It returns the result of restore_backup."""
-        if self._backup is None:
-            self._loaded_signature = read_signature(self.path) or self._loaded_signature
+        signature = read_signature(self.path)
+        if self._backup is None and signature is not None and signature != self._loaded_signature:
+            self._loaded_signature, self._has_unsaved_data = signature, False
         return self.restore_backup()
+
+    def has_unverified_save(self) -> bool:
+        return self._entry_before_save is not None
+
+    def verify_save(self) -> Path | None:
+        """Detects a catch-up during a save, unless the index is locked: a catch-up replaces the file and its entry under that lock.
+
+        If the save has replaced the newer file, it moves the save to a copy, checks that file out again and returns the copy's path.
+        """
+        if self._entry_before_save is None or self._index_lock_path.exists():
+            return None
+        entry, self._entry_before_save = self._entry_before_save, None
+        if read_index_entry(self.path) == entry:
+            return None
+        self._loaded_signature = UNKNOWN_SIGNATURE
+        if not self.path.exists() or not query_git(self.path.parent, "--literal-pathspecs", "diff", "--name-only", "--", self.path.name):
+            self._has_unsaved_data = True
+            return None
+        copy_path = self.path.rename(self._choose_copy_path())
+        query_git(self.path.parent, "checkout-index", "--index", "--", self.path.name)
+        return copy_path
 
     def restore_backup(self) -> Path | None:
         """If a save has replaced a newer file, moves the save to a copy, restores that file and returns the copy's path.

@@ -7,8 +7,8 @@ from typing import Any
 import bpy
 
 from .client import Remedy
-from .document import UnsavedImagesError, has_unsaved_work, refuse_unsaved_images
-from .session import OUTDATED_MESSAGE, Session
+from .document import UnsavedImagesError, refuse_unsaved_images
+from .session import Session
 
 LINE_WIDTH = 48
 
@@ -81,14 +81,16 @@ class SubmitOperator(SessionOperator):
     def execute(self, _context: Any) -> set[str]:
         if not self.message.strip():
             return self.refuse("Describe your edit in the message.")
-        if session.document is not None and session.document.is_outdated():
-            return self.refuse(OUTDATED_MESSAGE)
+        if refusal := session.find_submit_refusal():
+            return self.refuse(refusal)
         try:
             refuse_unsaved_images("the submit would omit their changes")
-            if bpy.data.is_dirty:
+            if session.document is not None and session.document.is_modified():
                 bpy.ops.wm.save_mainfile()
         except (UnsavedImagesError, RuntimeError) as error:
             return self.refuse(str(error))
+        if refusal := session.find_submit_refusal():  # A catch-up can overlap the save.
+            return self.refuse(refusal)
         options = ["--keep-locks"] if self.keep_lock else []
         session.start_action([session.build_command("submit", f"--message={self.message}", *options)])
         return {"FINISHED"}
@@ -101,7 +103,7 @@ class UnlockOperator(SessionOperator):
     bl_label = "Unlock"
 
     def execute(self, _context: Any) -> set[str]:
-        if has_unsaved_work():
+        if session.document is not None and session.document.has_unsaved_work():
             return self.refuse("You have unsaved work. Submit it, or reload the file first.")
         session.start_action([session.build_command("unlock")])
         return {"FINISHED"}
@@ -213,7 +215,7 @@ def draw_session(layout: Any) -> None:
     if state == "locked":
         layout.operator(UnlockOperator.bl_idname)
     row = layout.row()
-    row.operator(ReloadOperator.bl_idname, text="Save a Copy and Reload" if bpy.data.is_dirty else "Reload")
+    row.operator(ReloadOperator.bl_idname, text="Save a Copy and Reload" if session.document.is_modified() else "Reload")
     row.operator(RefreshOperator.bl_idname, text="", icon="FILE_REFRESH")
 
 

@@ -27,8 +27,9 @@ var actionCommands = map[string]string{
 
 // jobRequest names an action with its operands, or has the commands of a remedy.
 type jobRequest struct {
-	// Head is that of the precondition.
-	Head headState `json:"head"`
+	// Head and ChangesDigest are those of the precondition.
+	Head          headState `json:"head"`
+	ChangesDigest string    `json:"changes_digest"`
 
 	Action   string   `json:"action"`
 	Operands []string `json:"operands"`
@@ -160,7 +161,7 @@ func (m *monitor) runScript(ctx context.Context, commands [][]string, expected p
 			release = func() { m.commandSlot.Release(1) }
 		}
 		if index == 0 {
-			result.messages = expected.checkWorkingCopy(ctx, repo)
+			result.messages = expected.checkWorkingCopy(ctx, repo, m.readStatus)
 		}
 		if result.Code == "" {
 			runProcess(newProcess(ctx, m.root, arguments), &result, &result.messages)

@@ -142,6 +142,9 @@ func (m *monitor) followStatus() {
 		coveredSaveCount := len(m.state.Saves)
 		m.mutex.Unlock()
 		result, localBranch := m.readStatus(isFirst)
+		if len(result.Files) > maxStatusFiles {
+			result.ChangesDigest = digestChanges(m.clone.Load().Repo, result.Files)
+		}
 		m.reopenClone()
 		m.commandSlot.Release(1)
 		result.limitFiles()

@@ -2,11 +2,14 @@ package ui
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io/fs"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/refusal"
 )
@@ -29,11 +32,31 @@ type precondition struct {
 	head headState
 	// infosByPath has the files of a submit at the click. The value of an absent file is nil.
 	infosByPath map[string]fs.FileInfo
+	// changesDigest is that of the status on the page, for a submit of all changes, which names no file. Otherwise it is nil.
+	changesDigest *string
+}
+
+// digestChanges identifies the changes among files, with the size and mtime of each working file.
+func digestChanges(repo *gitrepo.Repository, files []fileReport) string {
+	digest := sha256.New()
+	for _, file := range files {
+		if file.Change == changeset.ChangeNone {
+			continue
+		}
+		fmt.Fprintf(digest, "\n%q %v", file.Path, file.Change)
+		if info, err := repo.GetWorktree().Lstat(api.DecodePath(file.Path)); err == nil {
+			fmt.Fprintf(digest, " %d %d", info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil))
 }
 
 func newPrecondition(repo *gitrepo.Repository, request jobRequest) precondition {
 	result := precondition{head: request.Head, infosByPath: map[string]fs.FileInfo{}}
-	if request.Action == "submit" {
+	switch request.Action {
+	case "submit-all":
+		result.changesDigest = &request.ChangesDigest
+	case "submit":
 		for _, operand := range request.Operands {
 			path := api.DecodePath(operand)
 			result.infosByPath[path], _ = repo.GetWorktree().Lstat(path)
@@ -43,7 +66,7 @@ func newPrecondition(repo *gitrepo.Repository, request jobRequest) precondition 
 }
 
 // checkWorkingCopy returns a refusal, or the zero value if p holds.
-func (p precondition) checkWorkingCopy(ctx context.Context, repo *gitrepo.Repository) messages {
+func (p precondition) checkWorkingCopy(ctx context.Context, repo *gitrepo.Repository, readStatus func(mayLockIndex bool) (statusResult, string)) messages {
 	switch head := readHeadState(ctx, repo); {
 	case head.Branch != p.head.Branch:
 		return messages{Code: refusal.CodeUsage, Message: "That button was for another branch than the one that you are on. Nothing was done."}
@@ -56,6 +79,15 @@ func (p precondition) checkWorkingCopy(ctx context.Context, repo *gitrepo.Reposi
 			message := fmt.Sprintf("%s has changed since you clicked Submit. Nothing was submitted. Check it, and submit again.", explain.FormatName(path))
 			return messages{Code: refusal.CodeLocalEdits, Message: message}
 		}
+	}
+	if p.changesDigest == nil {
+		return messages{}
+	}
+	switch status, _ := readStatus(false); {
+	case status.Code != "":
+		return status.messages
+	case digestChanges(repo, status.Files) != *p.changesDigest:
+		return messages{Code: refusal.CodeLocalEdits, Message: "Your changes differ from those that the page showed. Nothing was submitted. Check them, and submit again."}
 	}
 	return messages{}
 }

@@ -46,6 +46,8 @@ type statusResult struct {
 	OmittedCount int                   `json:"omitted_count"`
 	Taken        []filestate.TakenFile `json:"taken"`
 	Waiters      []api.WaitQueue       `json:"waiters"`
+	// ChangesDigest is the result of digestChanges for all files. It is set only if some are omitted.
+	ChangesDigest string `json:"changes_digest"`
 }
 
 // fileReport has its next command as a remedy.

@@ -251,7 +251,7 @@ function planSubmit() {
   const message = getElement("message").value;
   // The page knows only some of the changes.
   if (state.status?.omitted_count && chosen.length === changes.length && listOwnFiles().every(isChanged)) {
-    return {label: "Submit all changes", needsMessage: true, request: {action: "submit-all", message}};
+    return {label: "Submit all changes", needsMessage: true, request: {action: "submit-all", message, changes_digest: state.status.changes_digest}};
   }
   const operands = chosen.filter(file => file.change === "uncommitted").map(file => file.path);
   if (chosen.length === 0) return {label: "Submit", needsMessage: false};
