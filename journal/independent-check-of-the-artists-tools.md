@@ -18,7 +18,8 @@ with Chromium and Blender 3.4 in background mode. Most faults were found by read
 | Blender: a remedy stayed valid on another branch, commit or working copy | It is discarded | The same |
 | `git causal status` reported an edit that Git missed, and `git pull` then overwrote it | A scan clears the mtime of that entry | `TestScanRevealsAnEditInTheSecondOfTheModeChangeToGit` |
 
-Refusing to queue a submit at all was rejected: a download can take many minutes. "Submit all changes", above 1,000 files, names no file and still takes what is changed when it runs.
+Refusing to queue a submit at all was rejected: a download can take many minutes. "Submit all changes", above 1,000 files, names no file. So it sends a digest of the path, size and mtime
+of every change in the status that the page showed, and its job runs one more status to compare (`TestSubmitOfAllChangesRefusesChangesThatThePageDidNotShow`).
 
 ## The second after a mode change
 
@@ -33,13 +34,25 @@ Such a write changes only the ctime's nanoseconds, which this Git ignores. So an
 | Replace the file by a read-only copy | The handle would write to an unlinked file, so every such save would be lost |
 | Invalidate the entry when a scan sees the edit | Built. It ends the gap at the next `status`, but not if stock Git comes first |
 
+A second look, with `read-cache.c`, found no better rule. `ie_match_stat` reads the content only if the stat data differs, or if the entry's mtime is not older than the index file.
+The ctime takes no part in that race check, and a refresh replaces a stale or smudged entry with the file's stat data. So whatever we store, a `git status` in that second stores an entry that
+hides the write. A complete rule must therefore keep Git out of the index, or every writer out of the file, until the second has ended.
+
+| Further rule | Verdict |
+|---|---|
+| Smudge the entry to size 0, as Git does | It is a stale entry, with the same gap after a refresh |
+| Store a future mtime, so that only this entry is racy | The mtime then differs from the file's, which is again a stale entry |
+| A detached process holds `index.lock` for the rest of the second | Complete and without a wait, but `git causal submit && git pull` would fail |
+| A detached process hashes again after the second, or changes the mode later | The first misses a pull within the second. The second only moves the gap |
+| Wait only if a lease shows an open handle | Linux only, and root can open the file afterwards |
+| The immutable attribute | It needs root, and Git could not replace the file |
+
 The rest stays a known issue. The write must bypass the mode, keep the size and restore the mtime within that second, and Git has the same gap after each checkout.
 
-## Not fixed
+## Fixed later
 
-The add-on identifies the version in memory by the file's size and mtime at the end of a load or a save. That is wrong after Blender's "Recover", and if a catch-up overlaps the load or the save.
-Blender 3.4 tells a handler neither the path that it has read nor the target of a save. A marker in the scene would identify recovered data, but a marker that reached a saved file would make it outdated for everyone.
-These cases were found by reading, and not run.
+The add-on identified the version in memory by the file's size and mtime at the end of a load or a save. That was wrong after Blender's "Recover", and if a catch-up overlapped the load or the save.
+[Another entry](blender-version-in-memory.md) has the rule that replaced it.
 
 ## What held
 
