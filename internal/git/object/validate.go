@@ -26,17 +26,22 @@ const (
 	minTagSize = 64
 )
 
+// ErrOversizedBlob is in the error for a blob above MaxBlobSize.
+var ErrOversizedBlob = errors.New("store larger files in Git LFS")
+
 // CheckSize returns an error if size exceeds the limit for objectType.
 func CheckSize(objectType Type, size int64) error {
-	limit, advice := int64(MaxCommitSize), ""
+	limit := int64(MaxCommitSize)
 	switch objectType {
 	case TypeBlob:
-		limit, advice = MaxBlobSize, " (store larger files in Git LFS)"
+		if limit = MaxBlobSize; size > limit {
+			return fmt.Errorf("blob has %d bytes; the limit is %d (%w)", size, limit, ErrOversizedBlob)
+		}
 	case TypeTree:
 		limit = MaxTreeSize
 	}
 	if size > limit {
-		return fmt.Errorf("%s has %d bytes; the limit is %d%s", objectType, size, limit, advice)
+		return fmt.Errorf("%s has %d bytes; the limit is %d", objectType, size, limit)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package guard
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"path"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/object"
 )
 
 // plainExtensionPattern matches a file name extension that needs no escaping in an attributes file.
@@ -53,6 +55,21 @@ func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options co
 	}
 	return advice.Refuse(refusal.CodeLocalEdits, "Git converted line ends in the binary content of "+refusal.SummarizePaths(paths)+" when it was staged. "+corruptionConsequence,
 		advice.NewRemedy("Stage its exact bytes, and submit again", buildRestageCommand(paths, nil, options, repo.GetRelativePath)))
+}
+
+// RefuseOversizedFiles refuses changes whose commit no server would accept, before Git spends minutes on storing them.
+func RefuseOversizedFiles(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change) error {
+	paths, err := snapshot.ListOversizedFiles(ctx, repo, sliceutil.MapSlice(changes, GetChangedPath))
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	lines := sliceutil.MapSlice(paths, func(filePath string) string {
+		return refusal.FormatAttributesAdvice(refusal.GetOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)+" filter=lfs diff=lfs merge=lfs -text")
+	})
+	attributesPaths := sliceutil.ListDistinct(sliceutil.MapSlice(paths, refusal.GetOwnAttributesPath))
+	return advice.Refuse(refusal.CodeLocalEdits,
+		fmt.Sprintf("A file above %d MiB must be in Git LFS: %s. %s", object.MaxBlobSize>>20, refusal.SummarizePaths(paths), corruptionConsequence),
+		lines, advice.NewRemedy("Then submit again", buildRestageCommand(paths, attributesPaths, options, repo.GetRelativePath)))
 }
 
 const corruptionConsequence = "Nothing was committed or pushed."

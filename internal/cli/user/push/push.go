@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/timing"
 )
@@ -66,6 +67,9 @@ func refuseFailedUpload(cause error) *api.Refusal {
 		const refusalLineCount = 3
 		lines := strings.Split(api.QuotaPrefix+detail, "\n")
 		return advice.Refuse(api.CodeTooLarge, summary, strings.Join(lines[:min(len(lines), refusalLineCount)], "\n"))
+	}
+	if errors.Is(cause, object.ErrOversizedBlob) {
+		return advice.Refuse(refusal.CodeLocalEdits, summary, cause.Error(), "Remove that file from your unpushed commits, or convert it with git lfs migrate import.")
 	}
 	if errors.Is(cause, lfsstore.ErrCorruptObject) {
 		return advice.Refuse(refusal.CodeLocalEdits, summary, cause.Error(), "Put that version of the file back, or remove it from your unpushed commits.")

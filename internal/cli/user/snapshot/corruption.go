@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/cli/user/conversion"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/git/object"
 )
 
 // FindCorruptions returns, by path, the conversions that would change the binary working files among paths.
@@ -29,7 +30,7 @@ func FindCorruptions(ctx context.Context, repo *gitrepo.Repository, paths []stri
 			attributes[names[index]] = state.Format()
 		}
 		// Git converts the output of a filter, such as an LFS pointer, and not the file.
-		if key := "filter." + attributes["filter"]; repo.Config.Get(key+".clean")+repo.Config.Get(key+".process") != "" {
+		if hasCleanFilter(repo, attributes["filter"]) {
 			continue
 		}
 		corruption, err := findFileCorruption(repo.GetAbsolutePath(path), attributes)
@@ -41,6 +42,26 @@ func FindCorruptions(ctx context.Context, repo *gitrepo.Repository, paths []stri
 		}
 	}
 	return corruptions, nil
+}
+
+func hasCleanFilter(repo *gitrepo.Repository, filterName string) bool {
+	return repo.Config.Get("filter."+filterName+".clean")+repo.Config.Get("filter."+filterName+".process") != ""
+}
+
+// ListOversizedFiles returns the working files among paths that Git would store as a blob above object.MaxBlobSize.
+func ListOversizedFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) ([]string, error) {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		info, err := os.Lstat(repo.GetAbsolutePath(path))
+		return err != nil || info.Size() <= object.MaxBlobSize
+	})
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	statesByPath, err := repo.LookUpAttributes(ctx, paths, "filter")
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return hasCleanFilter(repo, statesByPath[path][0].Format()) }), nil
 }
 
 func findFileCorruption(absolutePath string, attributes conversion.Attributes) (conversion.Corruption, error) {

@@ -75,6 +75,9 @@ func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOp
 	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selected, guard.GetChangedPath), oid.Zero); err != nil {
 		return plan, err
 	}
+	if err := guard.RefuseOversizedFiles(ctx, s.repo, options, selected); err != nil {
+		return plan, err
+	}
 	return plan, guard.RefuseCorruptions(ctx, s.repo, options, selected)
 }
 
