@@ -143,6 +143,12 @@ func TestValidateName(t *testing.T) {
 }
 
 func TestRaftStreamOnALongLinkDeliversEachWriteAtOnceInFewerBytes(t *testing.T) {
+	t.Run("entries", func(t *testing.T) { checkCompressedStream(t, (*peer.Network).DialRaft) })
+	t.Run("control", func(t *testing.T) { checkCompressedStream(t, (*peer.Network).DialControlRaft) })
+}
+
+// checkCompressedStream also writes a message that exceeds the compression window of every stream.
+func checkCompressedStream(t *testing.T, dial func(*peer.Network, context.Context, peer.Address) (net.Conn, error)) {
 	cluster := peertest.NewCluster(t)
 	a, b := cluster.Listen("a"), cluster.Listen("b")
 	link := new(netem.Link)
@@ -150,7 +156,7 @@ func TestRaftStreamOnALongLinkDeliversEachWriteAtOnceInFewerBytes(t *testing.T) 
 	proxy, err := netem.Listen("127.0.0.1:0", b.GetAddress().HostPort, link, link)
 	require.NoError(t, err)
 	defer proxy.Close()
-	outgoing, err := a.DialRaft(t.Context(), peer.Address{Name: "b", HostPort: proxy.GetAddress()})
+	outgoing, err := dial(a, t.Context(), peer.Address{Name: "b", HostPort: proxy.GetAddress()})
 	require.NoError(t, err)
 	defer outgoing.Close()
 	incoming, err := b.RaftListener().Accept()

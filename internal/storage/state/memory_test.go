@@ -51,3 +51,32 @@ func TestTheMarkersOfDeletedRefNamesAreNotResident(t *testing.T) {
 	defer store.Close()
 	requireOnDiskOnly(store)
 }
+
+// A stale version of a marker would make replicas disagree about a command's result.
+func TestCachedAndFilteredMarkersFollowLaterMerges(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	rewritten, created := testKeys.BranchDeletion("refs/heads/old"), testKeys.RefDirectory("refs/heads/new")
+	getVersion := func(key Key[Marker]) uint64 {
+		return readValue(t, store, func(view *View) uint64 { return key.GetVersion(view) })
+	}
+	mergeCommand := func(write func(*Txn)) {
+		applyCommands(t, store, buildTestCommand(t, store, write))
+		flushStore(t, store)
+	}
+	mergeCommand(func(txn *Txn) { rewritten.Put(txn, Marker{}) })
+	require.EqualValues(t, 1, getVersion(rewritten))
+	for range defaultFilterThreshold {
+		require.Zero(t, getVersion(created))
+	}
+	cache := readValue(t, store, func(view *View) *readCache { return view.revision.cache })
+	cache.builds.Wait()
+	require.NotNil(t, cache.tables[tableEpoch].published.Load())
+
+	mergeCommand(func(txn *Txn) {
+		rewritten.Put(txn, Marker{})
+		created.Put(txn, Marker{})
+	})
+	require.Equal(t, []uint64{2, 2}, []uint64{getVersion(rewritten), getVersion(created)})
+	mergeCommand(rewritten.Delete)
+	require.Zero(t, getVersion(rewritten))
+}
