@@ -400,5 +400,21 @@ The open script of seed 9800074 passes now: see [the last known wrong answers](l
 | Seed | What happened | Change |
 |---|---|---|
 | 9910045 (`copied-unasked`) | A `restore` wrote a rescued move's destination, and an older file over the path to which its source had moved. No link recorded that move | It asks. `restore-of-a-move-whose-source-it-replaces` |
-| 9910047 (`move-untold`) | A merge from another scope brought two moves of one asset as a redirector and a new file. `lock --wait` warned of the redirector, but its target was the middle path, which no longer exists | None. That scope has no link between the two paths |
-| 9910328 (`sidecar-separated`) | A stock `git stash pop` followed a renamed sidecar, and gave the moved asset another asset's sidecar. The user committed that. After a rescue, `restore` put that version back without a question | None. The restored revision already had that state |
+| 9910047 (`move-untold`) | A merge from another scope brought two moves of one asset as a redirector and a new file. `lock --wait` warned of the redirector, but its target was the middle path, which no longer exists | The lock reads the other scope's moves. `lock-after-a-merge-of-two-moves-from-another-scope` |
+| 9910328 (`sidecar-separated`) | A stock `git stash pop` followed a renamed sidecar, and gave the moved asset another asset's sidecar. The user committed that. After a rescue, `restore` put that version back without a question | It asks. `restore-of-a-sidecar-with-another-assets-guid` |
+
+Both scripts were written by hand, since `-shrink` removed few steps in four minutes. Each fails with the programs from before its fix.
+
+**The lock's notice.** If this scope's links and commits name no new path, `FindCurrentPath` follows the stored moves of the other open scopes, as `restore` does. It names a path
+only if the sync changed the asset at exactly one of their destinations. The warning about a redirector is omitted if its target is not that path. An archived scope is not read, so the warning can still name
+a middle path after one. A sync that deletes a locked file now makes those requests too; their cost was not measured.
+
+**The GUID.** `restore` asks if a sidecar's GUID differs from that of `HEAD`, and either the version descends from the asset of `HEAD` or the sidecar's own origin has another GUID.
+
+| Attempt | Result |
+|---|---|
+| Ask after the check for second copies, and advise `--overwrite` followed by `git restore` of the sidecar | That check came first and offered the path of the GUID's owner, which separated another asset from its sidecar. The question now comes first, and `--keep-guid` answers it |
+| Compare only with the sidecar's origin | It missed a stash that also deleted the GUID's owner. The asset's ancestry covers that |
+
+The oracle is unchanged. The simulated user answers this question correctly, not at random: it keeps the GUID only if the restored revision has a sidecar apart from its asset. With the other answer the
+oracle reports `sidecar-separated`. `submit` still publishes such a sidecar without a question, so its row in the troubleshooting guide stays.

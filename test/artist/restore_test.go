@@ -92,6 +92,29 @@ func TestRestoreAsksBeforeItReplacesALaterEditOfTheSidecar(t *testing.T) {
 	alice.expectFile(docks+".meta", meta)
 }
 
+func TestRestoreAsksBeforeItGivesAnAssetAnotherGUID(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	meta, otherMeta := formatMeta(lampGUID, ""), formatMeta("0123456789abcdef0123456789abcde0", "")
+	mainTip := alice.submitFiles(map[string]string{docks + ".meta": meta})
+	alice.runCausal("lock", docks)
+	alice.WriteFile(docks, "docks v1")
+	alice.WriteFile(docks+".meta", otherMeta)
+	alice.RunGit("commit", "--all", "-m", "Change the GUID")
+	alice.RunGit("branch", "saved")
+	alice.RunGit("reset", "--hard", mainTip)
+
+	refusal := alice.expectRefusal(exitRefused, "restore", "saved", docks)
+
+	testcluster.RequireContainsAll(t, refusal, docks+".meta has another GUID", "Or replace the GUID")
+	alice.expectChanges()
+	alice.runCure(refusal)
+	alice.expectFile(docks, "docks v1")
+	alice.expectFile(docks+".meta", meta)
+	alice.runCausal("restore", "saved", docks, "--overwrite")
+	alice.expectFile(docks+".meta", otherMeta)
+}
+
 func TestRestoreAsksAboutAFileThatHasItsGUIDWithoutAMove(t *testing.T) {
 	studio := newStudio(t)
 	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")

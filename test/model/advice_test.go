@@ -200,7 +200,7 @@ func (p *pursuit) abandon(format string, arguments ...any) {
 func (p *pursuit) listUntried(actor *workingCopy, options []advice, state string) []advice {
 	hasBinaryConflict := actor.hasBinaryConflict()
 	return slices.DeleteFunc(slices.Clone(options), func(option advice) bool {
-		return p.attempts[state+option.refusal+option.command] || p.hasAdvisedRevision(actor, option) ||
+		return p.attempts[state+option.refusal+option.command] || p.hasAdvisedRevision(actor, option) || p.isWrongGUIDAnswer(actor, option) ||
 			(hasBinaryConflict && strings.Contains(option.label, "only text")) ||
 			strings.HasPrefix(option.label, "If you are not on "+actor.state.branch+",")
 	})

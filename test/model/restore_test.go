@@ -103,6 +103,18 @@ func (o *oracle) recordChosenDestination(change transition) {
 	}
 }
 
+// isWrongGUIDAnswer reports the answer to a question about a changed GUID that a user who knows the assets rejects.
+// The user keeps the current GUID only if the restored revision has a sidecar apart from its asset.
+func (w *world) isWrongGUIDAnswer(actor *workingCopy, option advice) bool {
+	keepsGUID := option.label == "Keep the current sidecar and its GUID"
+	if !keepsGUID && !strings.HasSuffix(option.label, "replace the GUID") {
+		return false
+	}
+	name := restoreRevisionPattern.FindStringSubmatch(option.command)[1]
+	files := w.observer.readCommit(cmp.Or(actor.state.tips[name], w.tips[name], name)).files
+	return keepsGUID != slices.ContainsFunc(w.textures, files.isSidecarSeparated)
+}
+
 // resolveRestoredSidecars returns the working tree after change. A restored sidecar that had several GUIDs
 // in its revision has only that of its asset there, if the restore wrote exactly that sidecar.
 func (o *oracle) resolveRestoredSidecars(change transition) snapshot {

@@ -38,6 +38,7 @@ import (
 	"causal.example/causal/internal/cli/user/restoreplan"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // Locker takes the locks of one request, all of them or none.
@@ -142,7 +143,7 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 	if err := l.reportKeptVersions(ctx, job); err != nil {
 		return result, err
 	}
-	return result, l.prepareEditing(ctx, result)
+	return result, l.prepareEditing(ctx, result, job.newPaths)
 }
 
 // advanceBase fetches the branch if HEAD has every revision that refusal reports as missing, because the branch may
@@ -297,7 +298,7 @@ func (l *Locker) RequestLocks(ctx context.Context, request api.LockRequest) ([]a
 }
 
 // prepareEditing makes locked files writable, and reports those that are not on disk.
-func (l *Locker) prepareEditing(ctx context.Context, result LockResult) error {
+func (l *Locker) prepareEditing(ctx context.Context, result LockResult, newPaths map[filekey.Key]string) error {
 	if err := l.guard.ReplaceLockedPlaceholders(ctx, result.Locks); err != nil {
 		return err
 	}
@@ -306,18 +307,20 @@ func (l *Locker) prepareEditing(ctx context.Context, result LockResult) error {
 		return err
 	}
 	absentPaths := slices.DeleteFunc(paths, l.repo.IsOnDisk)
-	reportRedirectors(l.repo, l.reporter, result.Locks[:min(len(result.Locks), connection.MaxListedLocks)])
+	reportRedirectors(l.repo, l.reporter, result.Locks[:min(len(result.Locks), connection.MaxListedLocks)], newPaths)
 	return reportAbsentFiles(ctx, l.repo, l.reporter, absentPaths[:min(len(absentPaths), connection.MaxListedLocks)], result.Synced)
 }
 
 // reportRedirectors warns of a locked file that only points to its asset. A save there would make a second copy.
-func reportRedirectors(repo *gitrepo.Repository, reporter notice.Reporter, locks []api.Lock) {
+// It omits a redirector whose target is not the path in newPaths, to which the asset has moved since.
+func reportRedirectors(repo *gitrepo.Repository, reporter notice.Reporter, locks []api.Lock, newPaths map[filekey.Key]string) {
 	for _, lock := range locks {
 		if !evidence.CanBeRedirector(lock.Path) {
 			continue
 		}
 		content := snapshot.ReadSmallWorkingFile(repo, lock.Path, evidence.MaxRedirectorSize)
-		if target, isRedirector := evidence.ParseRedirector(content); isRedirector {
+		newPath := newPaths[filekey.FromPath(lock.Path)]
+		if target, isRedirector := evidence.ParseRedirector(content); isRedirector && (newPath == "" || evidence.NamesPath(target, lock.Path, newPath)) {
 			notice.NotifyInfo(reporter, explain.FormatName(lock.Path)+" is only a redirector to "+explain.FormatName(target)+
 				". If it is open in your editor, close it without saving, and edit the asset there.")
 			return

@@ -44,6 +44,8 @@ type lockJob struct {
 	carriedScope string
 	// previousTip is HEAD before the first sync. It is zero until one succeeds.
 	previousTip oid.ID
+	// newPaths has the paths that reportNewPaths has named, by the asset's old path.
+	newPaths map[filekey.Key]string
 }
 
 // syncAndLock continues after a lock request that returned err.

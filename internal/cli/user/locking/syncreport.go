@@ -99,6 +99,7 @@ func (l *Locker) reportNewPaths(ctx context.Context, job *lockJob, replacedPaths
 	}) {
 		return nil
 	}
+	job.newPaths = map[filekey.Key]string{}
 	reader := restoreplan.VersionReader{Sources: l.sources, Scope: job.carriedScope, Revision: job.previousTip}
 	for _, change := range differences {
 		if !isReplaced(change.New.Path) || !snapshot.HasAsset(ctx, l.repo, change.Old) {
@@ -115,6 +116,7 @@ func (l *Locker) reportNewPaths(ctx context.Context, job *lockJob, replacedPaths
 			return err
 		}
 		if newPath != change.Old.Path && !isLocked(newPath) && snapshot.HasAsset(ctx, l.repo, file) {
+			job.newPaths[filekey.FromPath(change.New.Path)] = file.Path
 			notice.NotifyInfo(l.reporter, "The file that you had at "+explain.FormatName(change.New.Path)+" is now at "+
 				explain.FormatName(file.Path)+". If it is open in your editor, close it without saving.")
 		}

@@ -91,7 +91,7 @@ func (r VersionReader) listUnansweredPaths(ctx context.Context, asset restore.As
 	if err != nil {
 		return nil, err
 	}
-	foreign, err := r.listForeignDestinations(ctx, asset)
+	foreign, err := r.listForeignDestinations(ctx, asset.Route)
 	if connected = append(connected, foreign...); err != nil || !hasDestination {
 		return connected, err
 	}
@@ -152,10 +152,10 @@ func (r VersionReader) listConnectedPaths(ctx context.Context, origin restore.Or
 	return paths, nil
 }
 
-// listForeignDestinations returns the paths to which another scope's moves can have taken asset, and at which the
-// revision has none. A merge that takes such a move stores it in this scope as a delete or an edit, and a create.
-func (r VersionReader) listForeignDestinations(ctx context.Context, asset restore.Asset) ([]string, error) {
-	if asset.Route.IsIntact && len(asset.Route.Edits) == 0 {
+// listForeignDestinations returns the paths to which another scope's moves can have taken the asset of route, and at
+// which the revision has none. A merge stores such a move in this scope as a delete or an edit, and a create.
+func (r VersionReader) listForeignDestinations(ctx context.Context, route restore.Route) ([]string, error) {
+	if route.IsIntact && len(route.Edits) == 0 {
 		return nil, nil
 	}
 	list, _, err := r.Sources.server.ListScopes(ctx)
@@ -167,13 +167,13 @@ func (r VersionReader) listForeignDestinations(ctx context.Context, asset restor
 	}
 	getSources := func(move *api.Move) []string { return move.From }
 	getDestinations := func(move *api.Move) []string { return move.To }
-	earlierPaths, err := r.listMovedPaths(ctx, r.Scope, asset.Route.Paths[:1], getSources)
+	earlierPaths, err := r.listMovedPaths(ctx, r.Scope, route.Paths[:1], getSources)
 	if err != nil {
 		return nil, err
 	}
 	var destinations []string
 	for _, scope := range scopes {
-		moved, err := r.listMovedPaths(ctx, scope.Name, slices.Concat(asset.Route.Paths, earlierPaths), getDestinations)
+		moved, err := r.listMovedPaths(ctx, scope.Name, slices.Concat(route.Paths, earlierPaths), getDestinations)
 		if err != nil {
 			return nil, err
 		}

@@ -197,6 +197,10 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restore.Asset) (p
 	if err != nil {
 		return nil, err
 	}
+	owner, err := repo.Trees.LookUpFile(repo.Head, asset.Path)
+	if err != nil {
+		return nil, err
+	}
 	for _, sidecar := range sidecars {
 		file := restore.Write{Version: sidecar, Path: asset.Path + path.Ext(sidecar.Path)}
 		isInUse, err := r.isGUIDInUse(ctx, file)
@@ -216,9 +220,19 @@ func (r VersionReader) planSidecars(ctx context.Context, asset restore.Asset) (p
 		if err != nil {
 			return nil, err
 		}
+		if index := slices.IndexFunc(current, func(other trees.File) bool { return other.Path == file.Path }); index >= 0 {
+			file.ReplacesGUID = hasOtherGUID(ctx, repo, sidecar, current[index]) &&
+				(asset.Origin.IsAncestor[owner.ID] || hasOtherGUID(ctx, repo, sidecar, origin.File))
+		}
 		planned = append(planned, file)
 	}
 	return planned, nil
+}
+
+// hasOtherGUID reports whether the sidecars left and right both have a GUID, and those differ.
+func hasOtherGUID(ctx context.Context, repo *gitrepo.Repository, left, right trees.File) bool {
+	leftGUID, rightGUID := snapshot.ReadGUID(ctx, repo, left), snapshot.ReadGUID(ctx, repo, right)
+	return leftGUID != "" && rightGUID != "" && leftGUID != rightGUID
 }
 
 // findSidecars returns the sidecars of the version of asset. A conflict leaves a version beside the other side's
@@ -343,7 +357,7 @@ func (r VersionReader) refuseConflictMarkers(ctx context.Context, asset restore.
 	return nil
 }
 
-// PlanRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or that
+// PlanRestore refuses a plan that would replace an uncommitted change, or an edit or a GUID without options.Overwrite, or that
 // may copy an asset without options.KeepBoth. lockedPaths are the files that the command has locked so far.
 func (r VersionReader) PlanRestore(
 	ctx context.Context, paths []string, destination string, lockedPaths []string, options restore.Options,
@@ -352,6 +366,15 @@ func (r VersionReader) PlanRestore(
 	r.chains = map[chainKey]api.Chain{}
 	plan, err := r.planAssets(ctx, paths, destination, options.Revision)
 	if err != nil {
+		return nil, err
+	}
+	if options.KeepGUID {
+		for index, asset := range plan {
+			plan[index].Sidecars = slices.DeleteFunc(asset.Sidecars, func(file restore.Write) bool { return file.ReplacesGUID })
+		}
+	}
+	// A wrong GUID would make refuseSecondCopies offer the path of the asset that owns it.
+	if err := restore.RefuseReplacedGUIDs(plan, options); err != nil && !options.Overwrite {
 		return nil, err
 	}
 	if _, _, err := PrepareRestoredFiles(ctx, r.Sources.repo, plan); err != nil {

@@ -230,8 +230,13 @@ const ConflictRescueSubject = "Save versions from an unfinished operation"
 func (r VersionReader) FindCurrentPath(
 	ctx context.Context, version trees.File, differences []trees.Difference,
 ) (string, error) {
+	hasChangedAsset := func(filePath string) bool {
+		return slices.ContainsFunc(differences, func(change trees.Difference) bool {
+			return change.New.Path == filePath && snapshot.HasAsset(ctx, r.Sources.repo, change.New)
+		})
+	}
 	links, err := r.ListLinks(ctx, version.Path)
-	if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Move != nil || link.Void }) {
+	if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Move != nil || link.Void }) && hasChangedAsset(version.Path) {
 		return version.Path, err
 	}
 	origin, err := r.findOrigin(ctx, version)
@@ -252,12 +257,14 @@ func (r VersionReader) FindCurrentPath(
 		}
 		candidates = append(candidates, connected...)
 	}
-	for _, candidate := range candidates {
-		if slices.ContainsFunc(differences, func(change trees.Difference) bool {
-			return change.New.Path == candidate && snapshot.HasAsset(ctx, r.Sources.repo, change.New)
-		}) {
-			return candidate, nil
-		}
+	if index := slices.IndexFunc(candidates, hasChangedAsset); index >= 0 {
+		return candidates[index], nil
 	}
-	return version.Path, nil
+	// Only its own scope stores a move that a merge has brought. Several destinations identify no path.
+	foreign, err := r.listForeignDestinations(ctx, route)
+	slices.Sort(foreign)
+	if foreign = slices.DeleteFunc(slices.Compact(foreign), func(filePath string) bool { return !hasChangedAsset(filePath) }); len(foreign) == 1 {
+		return foreign[0], err
+	}
+	return version.Path, err
 }

@@ -32,7 +32,8 @@ asset, it names that file and needs --to.`,
 			options.Revision, options.Paths = arguments[0], arguments[1:]
 			return newRestorer(clone.Repo, clone.Server, clone.Store, clone.Reporter).Restore(ctx, options)
 		})
-	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the later edits that the version lacks")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the later edits that the version lacks, and a GUID")
+	command.Flags().BoolVar(&options.KeepGUID, "keep-guid", false, "keep the current sidecar if that of the version has another GUID")
 	command.Flags().StringVar(&options.Destination, "to", "", "write the version of one file to this `path`")
 	command.Flags().BoolVar(&options.KeepBoth, "keep-both", false, "restore even if that leaves one asset or GUID at two paths")
 	return command

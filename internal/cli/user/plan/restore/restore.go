@@ -25,12 +25,14 @@ type Options struct {
 	Revision string
 	// Paths name assets, each by its path at Revision or by its current one.
 	Paths []string
-	// Overwrite allows a version to replace edits that it does not descend from.
+	// Overwrite allows a version to replace edits that it does not descend from, and a GUID.
 	Overwrite bool
 	// Destination, if set, gets the version in place of the asset's current path. Paths must then name one asset.
 	Destination string
 	// KeepBoth allows Destination to get a GUID that another file has.
 	KeepBoth bool
+	// KeepGUID omits each sidecar that has ReplacesGUID set.
+	KeepGUID bool
 }
 
 // BuildCommand returns the command that has these options.
@@ -39,7 +41,7 @@ func (o Options) BuildCommand() advice.Script {
 	if o.Destination != "" {
 		command = command.With("--to", o.Destination)
 	}
-	return command.WithFlag("--keep-both", o.KeepBoth).WithFlag("--overwrite", o.Overwrite)
+	return command.WithFlag("--keep-both", o.KeepBoth).WithFlag("--keep-guid", o.KeepGUID).WithFlag("--overwrite", o.Overwrite)
 }
 
 // Write is one file that a restore writes.
@@ -51,6 +53,9 @@ type Write struct {
 	Replaced []api.Link
 	// ReplacesLocalEdit reports an unpushed edit that version lacks.
 	ReplacesLocalEdit bool
+	// ReplacesGUID reports a sidecar whose GUID differs from that of HEAD, although its asset descends from that of HEAD
+	// or its own origin has another GUID. Git makes one when it applies another asset's sidecar across a rename.
+	ReplacesGUID bool
 }
 
 // GetFile returns the version at the path that gets it.
@@ -125,6 +130,30 @@ func RefuseReplacedVersions(plan Plan, options Options) error {
 	return refusal
 }
 
+// RefuseReplacedGUIDs refuses plan if one of its sidecars has ReplacesGUID set, and otherwise returns nil.
+func RefuseReplacedGUIDs(plan Plan, options Options) error {
+	var sidecars []string
+	for _, file := range plan.ListVersions() {
+		if file.ReplacesGUID {
+			sidecars = append(sidecars, file.Path)
+		}
+	}
+	if len(sidecars) == 0 {
+		return nil
+	}
+	keep, replace, label := options, options, "Or replace the GUID"
+	keep.KeepGUID, replace.Overwrite = true, true
+	replaced, _, _ := describeReplacedVersions(plan)
+	if len(replaced) > 0 {
+		label = "Or discard that work, and replace the GUID"
+	}
+	refusal := advice.Refuse(api.CodeConflict,
+		"That version of "+refusal.DescribePaths(sidecars)+" has another GUID, which would break the references to the asset. Nothing was restored.",
+		advice.NewRemedy("Keep the current sidecar and its GUID", keep.BuildCommand()), replaced, advice.NewRemedy(label, replace.BuildCommand()))
+	refusal.Path = sidecars[0]
+	return refusal
+}
+
 // HasUnlinkedMove reports a version that commits after its origin have moved. No live link has that move.
 func (a Asset) HasUnlinkedMove() bool {
 	return len(a.Origin.Sources) > 0 && !a.Origin.IsBaseUnknown && !a.Origin.File.IsAbsent()
@@ -183,7 +212,7 @@ func RefuseSecondCopy(
 	buildCommand := func(destination string, overwrites bool) advice.Script {
 		return Options{
 			Revision: options.Revision, Paths: []string{argument}, Overwrite: overwrites,
-			Destination: getRelativePath(destination), KeepBoth: destination == asset.Path,
+			Destination: getRelativePath(destination), KeepBoth: destination == asset.Path, KeepGUID: options.KeepGUID,
 		}.BuildCommand()
 	}
 	subject := "That version of " + explain.FormatName(asset.Version.Path)
