@@ -36,7 +36,7 @@ The share of time in appends over 5 ms, in three alternating runs of `BenchmarkA
 
 So a slow sync waits for the device, and only another device helps: `raft_dir`. Its gain was not measured, for want of a second disk. Erasing a log that does not match its data
 directory was rejected, since one wrong mount at every replica would then erase every log. The log's directory has a random name instead, which its data directory records.
-The setting was [removed](bug-log-newer-than-data-directory.md) before a release.
+The setting was [removed](bugs/log-newer-than-data-directory.md) before a release.
 
 ## Two close offices and a far one
 

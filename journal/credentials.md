@@ -26,7 +26,7 @@ A request with the header and without a working copy gets one 401, which makes g
 git-lfs appends its configured headers again at each retry, so the server sees from the repeated header that this is the second attempt, and answers 403 with no state.
 
 The 401 has a cost. If a graphical client has replaced the helper list, git-lfs erases that client's valid token. The server cannot tell that from `.netrc`. Challenging only once we have seen a `.netrc` entry would refuse a current
-clone whose entry is new. So the challenge is the default, and is turned off when a fetch or a command sees the list replaced. A client that locks before it has ever fetched could still lose its stored token, so we later [reversed that default](bug-conn9-credential-challenge.md).
+clone whose entry is new. So the challenge is the default, and is turned off when a fetch or a command sees the list replaced. A client that locks before it has ever fetched could still lose its stored token, so we later [reversed that default](bugs/conn9-credential-challenge.md).
 
 ## Keeping the revision out of other helpers
 

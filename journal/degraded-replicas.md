@@ -59,7 +59,7 @@ simulation. The delay is a cost and not a ban, so that a later degraded leader s
 **Stores are probed, not observed.** Timing only the real syncs costs nothing, but misses a hung `open` or `write`, takes the sync of a 2 GiB
 upload for a hang, and needs a victim first. A probe writes one byte per second and store.
 
-**Locks are refused, and never forwarded** ([why](bug-forwarded-locks-broke-promises.md)). Other requests are refused only if the client says that it has another
+**Locks are refused, and never forwarded** ([why](bugs/forwarded-locks-broke-promises.md)). Other requests are refused only if the client says that it has another
 replica, and it returns if that fails. Three additions in the client each removed a wait:
 
 | Addition | Before it | With it |

@@ -5,7 +5,7 @@
 `resend` copied the user's lost commits onto the server's tip, and repeated forced pushes, tags and retracts. To choose what to copy it
 matched commits by author time and subject, read forced fetches from reflogs, and counted audit entries. Nine known issues came from those
 guesses: it published commits that an amend or a forced push had removed, omitted wanted ones, and removed a commit that someone had pushed again.
-Each earlier fix (the `bug-resend-*.md` files) had added one more guess.
+Each earlier fix (the `bugs/resend-*.md` files) had added one more guess.
 
 ## The rule
 

@@ -46,4 +46,4 @@ another user's lost commit on `main`, made that commit count, and its author was
 
 Other branches take forced updates, so their history proves nothing. If a restore undoes only such a branch's fast-forward to
 commits of another branch, those commits are safe, and nobody was told. That gap, and the guesses above about copies and
-authors, led to the record of pushes in [bug-ops4-resend-omits-work.md](bug-ops4-resend-omits-work.md).
+authors, led to the record of pushes in [bugs/ops4-resend-omits-work.md](bugs/ops4-resend-omits-work.md).

@@ -289,7 +289,7 @@ These are open. Seeds that start with 23, 25 or 27 have 30 steps, and the others
 | 847c2cd | 250068, 250409, 250476, 250541, 250851, 251395, 251695, 260008, 260011, 260073, 260082, 260098, 260099, 260142, 260153, 260187, 260254, 260291, 260297, 260312, 260363, 260430, 260485 | Not diagnosed. Most report a second copy |
 | 1e3c661 | 280144 (`edit-lost`); 270847, 280206 (`vanished`); 280037, 280046, 280198 (`undo-lost`); 270076, 270101, 270175, 270186, 270770, 280010, 280066, 280094, 280222, 280241 | Not diagnosed |
 
-The reports of loss among these are diagnosed in [bug-model1-reports-of-loss.md](bug-model1-reports-of-loss.md).
+The reports of loss among these are diagnosed in [bugs/model1-reports-of-loss.md](bugs/model1-reports-of-loss.md).
 
 ### Seeds from 3100000
 
@@ -298,9 +298,9 @@ On fa4ad17, 1 of 261 runs of 30 steps failed, and 4 of 56 of 120. The steps of a
 
 | Seed | Cause | Script |
 |---|---|---|
-| 3101062 | After a rebase with a text conflict, `rescue` sets the refused assets aside and leaves the branch rewritten. `submit` then offers a forced push "which drops or overwrites" their pushed edits. The oracle does not count that as a choice, and was left so: the message named two of seven files. [It now names up to 50](bug-forced-push-warning-omits-files.md) | `advised-forced-push-after-a-rescue-of-a-rebase` |
+| 3101062 | After a rebase with a text conflict, `rescue` sets the refused assets aside and leaves the branch rewritten. `submit` then offers a forced push "which drops or overwrites" their pushed edits. The oracle does not count that as a choice, and was left so: the message named two of seven files. [It now names up to 50](bugs/forced-push-warning-omits-files.md) | `advised-forced-push-after-a-rescue-of-a-rebase` |
 | 3101064 | Two scopes each reverted one delete. One edited the asset, and the other moved it and retracted the move. The merge keeps the edit and adds the move's destination | `merge-of-another-scopes-retracted-move-over-a-reverted-delete` |
-| 3101065 | [Fixed](bug-abort-keeps-incoming-delete.md) | |
+| 3101065 | [Fixed](bugs/abort-keeps-incoming-delete.md) | |
 | 3101053 | The merge base lacked a move's source, so an unpushed stock squash added only its destination. A later `lock --take` of another file also changes that source, without naming it | `take-above-a-stock-squash-of-half-a-move` |
 | 3100485 | A user rebased and force-pushed, and another pushed the originals again. `FindDroppedCommits` still finds the rebase in the reflog, so the next submit asks for a merge | `submit-after-rebased-commits-were-published-again` |
 
@@ -310,11 +310,11 @@ Five of the reduced scripts were faults of the product, and two were faults of t
 
 | Script | Resolution |
 |---|---|
-| `advised-forced-push-after-a-rescue-of-a-rebase` | [Fixed](bug-rescue-drops-pushed-edits-of-a-rebase.md) |
-| `merge-of-another-scopes-retracted-move-over-a-reverted-delete` | [Fixed](bug-merge-ignores-removal-in-another-scope.md) |
-| `pick-of-an-edit-that-a-restore-replaced` | [Fixed](bug-cherry-pick-skips-an-undone-edit.md) |
-| `submit-after-rebased-commits-were-published-again` | [Fixed](bug-submit-refused-after-republished-originals.md) |
-| `rebased-move-of-a-file-that-the-trunk-deleted` | [Fixed](bug-merge-and-sync-advise-each-other.md) |
+| `advised-forced-push-after-a-rescue-of-a-rebase` | [Fixed](bugs/rescue-drops-pushed-edits-of-a-rebase.md) |
+| `merge-of-another-scopes-retracted-move-over-a-reverted-delete` | [Fixed](bugs/merge-ignores-removal-in-another-scope.md) |
+| `pick-of-an-edit-that-a-restore-replaced` | [Fixed](bugs/cherry-pick-skips-an-undone-edit.md) |
+| `submit-after-rebased-commits-were-published-again` | [Fixed](bugs/submit-refused-after-republished-originals.md) |
+| `rebased-move-of-a-file-that-the-trunk-deleted` | [Fixed](bugs/merge-and-sync-advise-each-other.md) |
 | `take-above-a-stock-squash-of-half-a-move` | The oracle was wrong. The server refuses the squash as half a move, so the sync's replay must complete it. `isMoveCompleted` accepts only the removal of a recorded move's source, if an unpushed commit added the destination and that has all of the source's edits. The lock still does not name the removed path |
 | `confirmed-copy-beside-a-restore-of-its-version` | The oracle was wrong. It took a file that a restore overwrote with a copy's bytes for that copy. The file now keeps its identity if any working tree or tip has both |
 
@@ -324,10 +324,10 @@ These failed on bd8f6af, with 120 steps.
 
 | Seed | Cause |
 |---|---|
-| 4101074 | [Fixed](bug-merge-bases-hide-kept-file.md) |
-| 4101082 | [Fixed](bug-merge-advice-deleted-conflict.md) |
-| 4101087 | [Fixed](bug-abort-keeps-relocated-files.md) |
-| 4101092 | [Fixed](bug-restores-revive-replaced-asset-twice.md) |
+| 4101074 | [Fixed](bugs/merge-bases-hide-kept-file.md) |
+| 4101082 | [Fixed](bugs/merge-advice-deleted-conflict.md) |
+| 4101087 | [Fixed](bugs/abort-keeps-relocated-files.md) |
+| 4101092 | [Fixed](bugs/restores-revive-replaced-asset-twice.md) |
 | 4101095 | A false report of `undo-lost`. Both sides had the revert. The simulated user then put the line back on one side, by resolving a conflict of `git rebase` with both versions, and the merge keeps that. The oracle is unchanged |
 
 ### Seeds from 9800000
@@ -354,7 +354,7 @@ The next two tables also have the failures of earlier, shorter runs, which were 
 | 9800013 | `restore` wrote a rescued move of an asset that was deleted since, without a question. No link connected the new file to its source, so a carry took both | It needs `--to` |
 | 9800022 | The lock of `restore --to` took a move of the asset, and the version went beside it | `--to` answers only for the files that `HEAD` had before the command |
 | 9500024, 9700018 | A merge took another scope's move, and stored a delete or an edit. `restore` read only its own scope, and wrote a second copy | It asks about the destinations of the other open scopes' moves |
-| 7101045 | `rescue` advised the merge of a deleted branch | [It asks the server](bug-rescue-advises-a-merge-of-a-deleted-branch.md) |
+| 7101045 | `rescue` advised the merge of a deleted branch | [It asks the server](bugs/rescue-advises-a-merge-of-a-deleted-branch.md) |
 | 9800074 | Open. Git's revert of a move follows the rename, and offers the redirector of a later move as that path's version. `restore` checks no redirector for copies | `open/restore-of-a-redirector-from-a-reverted-move` |
 
 The first fix for 9500024 followed the redirectors at the asset's earlier paths. Seed 9700018 had none, so the stored moves replaced that search. It costs

@@ -1,6 +1,6 @@
 # Read-only files, and editors
 
-Read-only files and the scan for hidden edits [were removed](bug-pull-overwrites-hidden-edit.md). Commit ca1eb86 has them. [The second design](read-only-until-locked.md) replaces this one.
+Read-only files and the scan for hidden edits [were removed](bugs/pull-overwrites-hidden-edit.md). Commit ca1eb86 has them. [The second design](read-only-until-locked.md) replaces this one.
 
 ## Problem
 

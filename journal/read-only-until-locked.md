@@ -1,7 +1,7 @@
 # Read-only until locked, second design
 
 **Problem.** Nothing warned an artist who saved a file without its lock. [The first design](read-only-files.md) changed modes from hooks, needed
-`core.trustctime=false`, and [lost edits](bug-pull-overwrites-hidden-edit.md).
+`core.trustctime=false`, and [lost edits](bugs/pull-overwrites-hidden-edit.md).
 
 **Design.** `filemode.Correct` ends every command. It applies one rule to the entries that differ from a hard link to the last examined index, and to the files
 that it left writable. A checkout predicts the rule and sets the mode before it records the file's stat data, so it reads nothing twice.

@@ -10,7 +10,7 @@ base and the asset from GUIDs and equal content. Eleven known issues remained, o
 
 | Option | Result |
 |---|---|
-| Keep fixing the line merge | The `bug-*sidecar*` entries: each fix added a guess |
+| Keep fixing the line merge | The `bugs/*sidecar*` entries: each fix added a guess |
 | `*.meta lockable` | Right content, but a second lock per asset. It failed 16 of 49 model seeds on that lock in the design's trial |
 | One chain for the group | Not built. A link has one blob, so every stored link and every position test would change |
 | **A chain per file, and the lock on the owner's record** | Built. Pushes, moves and merges treat a sidecar as any unmergeable file |

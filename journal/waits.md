@@ -71,7 +71,7 @@ My first test slowed the leader's links to hold the stage open. The leader then 
 
 - The leader asked every store for the LFS objects of a forwarded submit. The forwarding replica now sends what it has just confirmed.
 - Each advertisement waited until the replica had pulled every tip. A push now gets the tips that are on their way, and a fetch waits only for the refs that it asks for.
-- Retired tips cannot be dropped, since a commit that was accepted is never sent again. The leader replaced each 256 with one commit that had them as parents, until [that was removed](bug-combined-retired-tips.md).
+- Retired tips cannot be dropped, since a commit that was accepted is never sent again. The leader replaced each 256 with one commit that had them as parents, until [that was removed](bugs/combined-retired-tips.md).
 
 ## Open
 

@@ -43,7 +43,7 @@ A file that was saved in the last 20 ms is read only after that tick, since a se
 
 **Extensions.** The cache tree is invalidated along the changed paths, and completed by comparing those directories with the target tree, which needs no hashing. The split, the offset tables and the fsmonitor token are dropped, and Git rebuilds them.
 
-**Pointers come with the commits.** Every fetch takes a read barrier, on purpose ([a lagging follower](bug-sec2-lagging-follower.md)), so that stays. Asking for the heads' blobs by id would cover only the requested files, and not the rest of a pull.
+**Pointers come with the commits.** Every fetch takes a read barrier, on purpose ([a lagging follower](bugs/sec2-lagging-follower.md)), so that stays. Asking for the heads' blobs by id would cover only the requested files, and not the rest of a pull.
 With `blob:limit=256` a blob costs less than the trees that lead to it. The server sends them whole, since a blobless clone may lack a delta's base.
 
 **The grant does not overlap the checkout.** That would save about 80 ms, but a save or a kill would then leave a lock on a stale file. For the same reason a carry is pushed after the working copy has moved.

@@ -13,7 +13,7 @@ var grantPatterns = map[string]bool{
 
 // refuseIfDegraded sends clients to the faster replicas. It refuses every lock request, and other requests only if
 // their client has another replica to try. A lock request is never forwarded, because only the replica that its client
-// called knows when it arrived and whether its reply did: see journal/bug-forwarded-locks-broke-promises.md.
+// called knows when it arrived and whether its reply did: see journal/bugs/forwarded-locks-broke-promises.md.
 func (h *Handler) refuseIfDegraded(call *exchange, row route) error {
 	status, hasFallback := h.config.Node.GetStatus(), call.request.Header.Get(api.FallbackHeader) == "true"
 	reason := status.Degradation.Description
