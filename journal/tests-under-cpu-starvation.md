@@ -30,3 +30,10 @@ In a profile, a fifth of the time went to TLS handshakes: a Raft dial ends after
 
 Giving TLS the rest of the 5 s of `handshakeTimeout` did not help, in two runs of each version, so that change was dropped. A backoff was not tried: it would delay recovery from a cut link, which the fault tests limit.
 This is why `.ci/run` reserves cores for each job, and must not run beside other heavy work.
+
+## A full run at a load of 550
+
+Three tests of `test/artist` failed in a full run of ab237905 that shared its 32 cores with other work: `TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits`,
+`TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold` and `TestStaleChangesShowNoLockThatIsThenWithdrawn`. Each got `no_quorum`, which was the right answer.
+The last two cut a link, and need their request to be proposed before the follower notices. In the first, the healed follower lost its majority again, by its log.
+They are unchanged, and still assume that no process waits a second for a core.
