@@ -165,5 +165,6 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [An independent check of submits, scopes and resend](independent-check-of-submits-scopes-and-resend.md)
 - [Independent check of the artists' tools](independent-check-of-the-artists-tools.md)
 - [An independent check of the rebuilt client](independent-check-of-the-client.md)
+- [An independent check of the speed work on the grant path](independent-check-of-the-grant-path.md)
 - [A second independent check: degraded replicas, webhooks, access and LFS](independent-fault-check-2.md)
 - [An independent check of degraded replicas, quotas and merged submits](independent-fault-check.md)
