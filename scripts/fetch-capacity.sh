@@ -28,8 +28,30 @@ seed_repository() {
 	done
 	git add .
 	git -c user.name=Benchmark -c user.email=benchmark@example.com commit --quiet --message='Add assets'
-	seq -f "create refs/heads/branch-%.0f $(git rev-parse HEAD)" "$branch_count" | git update-ref --stdin
 	CAUSAL_TOKEN=$token causald import "$repository" . --server "$server" --user "$user"
+	create_branches
+}
+
+# create_branches creates branch_count branches at HEAD in one receive-pack request. It does not use "git push", whose
+# CPU time over HTTP is superlinear in the ref count: minutes for 12,000.
+create_branches() {
+	local commit command capabilities='\0report-status'
+	commit=$(git rev-parse HEAD)
+	{
+		for ((index = 1; index <= branch_count; index++)); do
+			command="${commit//?/0} $commit refs/heads/branch-$index"
+			# A pkt-line's length includes its 4 digits, and the escape in capabilities is one byte.
+			printf '%04x%s%b' $((4 + ${#command} + ${#capabilities} - (index == 1))) "$command" "$capabilities"
+			capabilities=
+		done
+		printf 0000
+		git pack-objects --quiet --stdout </dev/null
+	} | curl --silent --show-error --fail --user "$user:$token" --header 'Content-Type: application/x-git-receive-pack-request' \
+		--data-binary @- --output report "$server/$repository.git/git-receive-pack"
+	if [[ $(grep --count 'ok refs/heads/' report) -ne $branch_count ]]; then
+		echo "The server did not create all $branch_count branches: $(head -c 500 report)" >&2
+		exit 1
+	fi
 }
 
 # measure_rate LABEL repeats the requests in the curl configuration on its input for the duration. A failed request is an error.
