@@ -79,5 +79,50 @@ scripts/fetch-capacity.sh seed http://admin:TOKEN@VOTER:7400/capacity.git       
 scripts/fetch-capacity.sh measure http://admin:TOKEN@CACHE:7400/capacity.git    # on 1, 2 and 4 clients at once, each at its own cache
 ```
 
-The sums should grow as 1, 2 and 4. The script has only been run against one local cache. The grant target needs 15 machines of 8 cores and a driver:
+The sums should grow as 1, 2 and 4, and [they do](#fetch-capacity-on-separate-machines). The grant target is still not measured. It needs 15 machines of 8 cores and a driver:
 `causal-bench crunch --cluster cluster.json --scale 10x --lock-rate 10000`.
+
+## Fetch capacity on separate machines
+
+Build facb5319 on 11 virtual machines, each with one AMD EPYC core of 2.6 GHz and 4 GiB, with round trips of 2 to 5 ms, an MTU of 60,000 and plain HTTP.
+The script ran with `OBJECT_COUNT=64 DURATION=15`: 12,000 branches, whose list has 0.82 MB, assets of 4 MiB, and 16 connections per client.
+All four caches were members and filled in every run, and only the number in use varied. The last row is a control, since the others add clients with the caches.
+Each round had another order and other machines for one and two caches. Every client verified every asset's hash before each run. The timed replies are checked only for their status, and none failed.
+
+| Caches in use | Clients | Lists/s, rounds 1, 2, 3 | Ratio of medians | LFS downloads, MB/s | Ratio of medians |
+|---|---|---|---|---|---|
+| 1 | 1 | 108, 119, 118 | 1 | 115, 98, 110 | 1 |
+| 2 | 2 | 228, 250, 247 | 2.1 | 204, 207, 211 | 1.9 |
+| 4 | 4 | 492, 470, 463 | 4.0 | 438, 392, 409 | 3.7 |
+| 1 | 4 | 153, 141, 131 | 1.2 | 119, 95, 116 | 1.05 |
+
+**Capacity grows with the caches.** With the same four clients, four caches serve 3.3 times the lists and 3.5 times the bytes of one. One client does not quite saturate a cache with lists.
+
+CPU use is in percent of a core, from `/proc` while all clients were in the same phase. Cells span machines and rounds. A machine's figure includes stolen time.
+
+| Caches; clients | Lists: cache machine | client machine | a voter's `causald` | Downloads: cache machine | client machine | a voter's `causald` |
+|---|---|---|---|---|---|---|
+| 1; 1 | 91–96 | 49–84 | 11–17 | 88–99 | 46–86 | 11–15 |
+| 2; 2 | 84–98 | 44–83 | 15–20 | 77–100 | 42–82 | 13–16 |
+| 4; 4 | 65–97 | 41–85 | 17–23 | 65–99 | 47–86 | 12–16 |
+| 1; 4 | 100 | 17–35 | 12–18 | 100 | 11–27 | 13–17 |
+
+**The limit is the cache's machine, but mostly not `causald`.** That process used 21 to 35% of the core, and the host stole 5 to 34%. The machines' traffic crosses a tunnel in user space, which
+probably took most of the rest. So the ratios are the result, and the rates understate a real network. One of the four cache machines was only 65 to 77% busy in several runs, and its client was not saturated either.
+
+**Downloads add no measurable load to the voters, and lists add a little.** An idle voter used 13 to 14%. From 115 to 475 lists/s, the mean voter rose from 15 to 21%, or about 0.17 ms per list, presumably for its read barrier.
+Leader and followers are not told apart, because leadership moved.
+
+| Caveat | |
+|---|---|
+| The hosts are shared, and such machines' speeds can differ by a factor of 2 | Within one run of four, a cache served 99 to 158 lists/s |
+| The clients are not synchronized after their verification | Their phases of about 15 s ended up to 6.6 s apart, so the sums overstate a simultaneous rate if the machines share a limit |
+| Not measured | Misses, eviction, packs, TLS, latency, concurrent writes, and more than four caches |
+
+**Open: the leader changed 13 times in the 8 minutes of these runs**, at least 12 times by a handover, although no voter was degraded or above 50% of its core. The log does not give a handover's reason.
+A guess is that a saturated cache seems silent to the leader for longer than to another voter, which `reachesMore` takes for a cut link. The effect on grants was not measured.
+With four clients, the one cache also logged that it was starved of CPU, in each round.
+
+**What failed.** The first attempt never got past `seed`, which had been rehearsed with 20 branches. It imported all branches, and Git 2.39.5's `send-pack` was still computing after more than 2 minutes.
+That seed took 0.8, 2.7 and 6.9 s of user CPU time for 1,000, 2,000 and 4,000 branches. The script now imports `main` and creates the branches in one request of its own. `causald import` still has that cost.
+Both attempts together took 2.9 core-hours.
