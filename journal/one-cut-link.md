@@ -29,3 +29,9 @@ The longest gap between commits in any office, in the simulation with office lin
 
 About 550 ms of that is detection. The handover and the first commit at the new leader are three more trips. On real processes without link delay, `git lfs lock` at the cut
 office was granted 0.32 s after the cut, in one run.
+
+## Cache replicas
+
+[Four saturated caches](many-cache-replicas.md) came with 13 handovers in 8 minutes, whose reason the log did not give. In the simulation, cuts of up to 4 s between
+a cache and the leader cause such a series. A handover delays all offices by three trips, so a cache now needs a silence of 10 s. Its clients fail over meanwhile.
+Read replicas keep the short timeout, since they serve whole offices. The run on separate machines was not repeated, so its cause is inferred. The log now names each handover's reason.

@@ -172,7 +172,7 @@ func (c *Core) acceptMemberChange(change *wire.MemberChange) {
 		// The sender makes the same check, and so ends the request.
 	case findMemberByID(next, c.id) == nil:
 		// The sender repeats the request to the next leader.
-		c.handOverLeadership()
+		c.handOverLeadership("this replica is being removed")
 	default:
 		c.proposeTable(next)
 	}

@@ -121,11 +121,11 @@ func (c *Core) placeLeader() {
 		return
 	}
 	if state.isRetiring || c.now < state.stalledUntil && c.now >= state.nextTransferAt {
-		c.handOverLeadership()
+		c.handOverLeadership("this replica stops or has stalled")
 		return
 	}
 	if successorID, _ := c.chooseSuccessor(c.reachesMore); successorID != 0 && c.now >= state.nextTransferAt {
-		c.transferLeadership(successorID)
+		c.transferLeadership(successorID, "the successor reaches a member that this replica does not")
 		return
 	}
 	ownCost := c.getLeaderCost()
@@ -144,21 +144,21 @@ func (c *Core) placeLeader() {
 	}
 	// A candidate that lags by more than placementDelay would stall the transfer.
 	if c.getPeerByID(successorID).ping.AppliedIndex >= state.candidateIndex {
-		c.transferLeadership(successorID)
+		c.transferLeadership(successorID, "the successor is closer to the voters")
 	}
 	state.candidateID = 0
 }
 
 // handOverLeadership makes the best available voter the leader without delay.
-func (c *Core) handOverLeadership() {
+func (c *Core) handOverLeadership(reason string) {
 	if successorID, _ := c.chooseSuccessor(isAnyVoter); successorID != 0 {
-		c.transferLeadership(successorID)
+		c.transferLeadership(successorID, reason)
 	}
 }
 
-func (c *Core) transferLeadership(successorID uint64) {
+func (c *Core) transferLeadership(successorID uint64, reason string) {
 	if c.raft.BasicStatus().LeadTransferee == raft.None {
-		c.logger.Info("handing leadership over", "successor", c.getMemberName(successorID))
+		c.logger.Info("handing leadership over", "successor", c.getMemberName(successorID), "reason", reason)
 		c.placement.nextTransferAt = c.now + transferRetryDelay
 		c.raft.TransferLeader(successorID)
 	}
