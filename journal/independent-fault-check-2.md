@@ -39,12 +39,14 @@ So the load averages below are mostly of other programs with a lower priority. T
 | 3, from data of eb6fd39c | 1ca6e144 | 280 to 340 | 200 | 97,905 | 13 | Failed: corrections 5 to 7 |
 | 4, with 300 offline clones, lost and old disks, one-way cuts and packet loss | 1500e41a | 280 to 380 | 260 | 129,780 | 21 | Failed: corrections 8 and 9 |
 | 5, from data of eb6fd39c | f98ab012 | 140 to 190 | 240 | 110,983 | 17 | Passed |
+| 6 | b284bf95 | 30 to 110 | 240 | 109,065 | 20 | Failed: correction 10 |
+| 7 | 74705646 | 90 to 150 | 240 | 110,330 | 20 | Passed |
 
 Two more attempts at run 4 recorded nothing complete: a build failed, and the script could not replace a mounted disk. In runs 3 and 5, eb6fd39c serves the first 20 s of the load,
 and the fourth replica is a read replica.
 
-No run had a second holder, a lost edit, a lost or reordered event, a write after a revocation, or wrong bytes. The slowest release reached a watcher after 3.1 s.
-No flood made a replica degraded or left one without a grant for a second, so the first check's finding 9 did not recur in five floods, four of them at the leader.
+No run had a second holder, a lost edit, a lost or reordered event, a write after a revocation, or wrong bytes. Every release reached its watchers within 5 s, except at a paused replica, where it took up to 7.1 s.
+No flood made a replica degraded or left one without a grant for a second, so the first check's finding 9 did not recur in seven floods, six of them at the leader.
 
 The checker fails on each of 14 corruptions of run 1: a second holder, a lost link, a refused push that landed, a stale list, a dropped feed event, a lost provisional push, a stale tip,
 a lost, a reordered and an unsigned webhook message, a write after a revocation, a read-only token's write, a purged download, and wrong bytes.
@@ -74,3 +76,4 @@ Each was made after a failed run, by the checker's author, and nobody else has r
 | 7 | Reported a forked asset | A client deleted a file with an unknown outcome, and its next squash added an old version at that path. That creates a file, which is allowed, but the client did not record it as an edit | The clients do not add an asset whose delete may have landed. The rules are unchanged |
 | 8 | Required a download to succeed while its object was being purged | A purge fails running transfers | Availability excludes it |
 | 9 | Let a reconnecting clone give up at `missing_object` | A collection may refuse a push so | It repeats the push, and the refusal must overlap a collection |
+| 10 | Required a cut-off cache replica to serve every LFS object of its tips | A cache has only recently used objects | It serves the object or answers `unavailable`. Other replicas must still serve it |
