@@ -63,7 +63,8 @@ and if the pusher's replica has dropped the objects too, the refusal is `missing
 
 ## Corrections of the check
 
-Each was made after a failed run, by the checker's author, and nobody else has reviewed them.
+Each was made after a failed run, by the checker's author. Someone else compared this table with the manual, without reading the checker's code.
+Corrections 6 and 10 are weaker than the rules that they replace. The manual promises no time for naming a hung store, and no cache has every object, so neither hides a broken promise.
 
 | | The check | Why that was wrong | Now |
 |---|---|---|---|
