@@ -35,6 +35,18 @@ Zero-filled segments. The wrong guess was that `fallocate` would be enough: its 
 changes the file's size, so its sync commits the file system's journal. An overwrite does not. The fill writes every byte twice, and
 with 38 KB records one sync in 27 includes it, which is why that p99 gains little. Throughput does not separate the options.
 
+## Spare files
+
+Each fill of 1 MiB and each deletion of a segment still waited for a journal commit, inside `Append`. Now a goroutine fills the next segment once the last is half full,
+and another deletes old ones. Without a finished spare file, as on a full disk, the fill in steps remains. A new segment still needs one sync of the directory.
+
+| `BenchmarkAppend`, 38 KB, three alternating runs on a busy disk, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Fill in steps | 0.39, 0.36, 0.35 | 2.7, 2.3, 6.8 | 6.8, 7.3, 15.4 |
+| Spare file | 0.34, 0.37, 0.33 | 1.6, 1.7, 1.9 | 3.6, 3.8, 4.3 |
+
+It costs 16 MiB of disk. Reusing old segments was not tried: it would keep their inode, by which a copy is detected.
+
 ## Torn or corrupt
 
 A record is written only after the previous one is durable, and starts with its segment's random salt. So the salt anywhere after a
