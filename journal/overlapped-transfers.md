@@ -56,3 +56,55 @@ At that load a plain `lock` took 231 to 346 ms, so these figures do not show whe
 | Clone of one directory, one sample. Its cause was not examined | 38,273 |
 
 At scale `small` without link delay, before these changes and at a load of 100 to 300, the whole cycle took 430 ms, and 2,130 ms on Gitea.
+
+## On an idle machine
+
+`causal-bench clients --files 250000 --wide-directories 8 --directory-width 20000 --duration 45s`, with one `--cache-dir`, alternated `45f7d8a0` (before these changes and before read-only files) and `a49b2640`.
+The virtual machine had 32 cores and ran nothing else. Each replica had 8 cores. Three runs of each were planned, but a run took 192 or 222 s: the time limit of the series ended the third of `45f7d8a0` before its report, and the third of `a49b2640` did not start.
+
+The benchmark repeats its steps until the duration has passed. `45f7d8a0` ran one round in each run and `a49b2640` two, so its cells have two samples, the faster first; their order in time was not recorded.
+The reported median of two samples is the faster one, so compare with both. In the first round, the large working copy also takes the 50 missed commits.
+
+| ms | `45f7d8a0`, run 1 | Run 2 | `a49b2640`, run 1 | Run 2 |
+|---|---|---|---|---|
+| 200,000 files: refused `lock` | 166 | 200 | 175, 193 | 199, 200 |
+| `lock --sync` | 911 | 864 | 528, 641 | 469, 561 |
+| `status` | 416 | 443 | 382, 382 | 349, 355 |
+| `submit` | 688 | 803 | 709, 717 | 610, 633 |
+| Granted `lock` | 113 | 126 | 126, 126 | 119, 125 |
+| `unlock` | 238 | 239 | 335, 422 | 359, 387 |
+| Small clone: refused `lock` | 174 | 205 | 185, 200 | 170, 173 |
+| `lock --sync` | 447 | 446 | 390, 437 | 402, 430 |
+| `status` | 183 | 179 | 216, 229 | 216, 218 |
+| `submit` | 437 | 437 | 397, 427 | 402, 428 |
+| Granted `lock` | 106 | 109 | 124, 124 | 116, 127 |
+| `unlock` | 227 | 227 | 264, 267 | 245, 278 |
+| Small clone, edit from another branch: refused `lock` | 183 | 177 | 169, 172 | 162, 178 |
+| `lock --sync` | 676 | 668 | 696, 1,022 | 711, 1,006 |
+| `status` | 214 | 214 | 241, 248 | 251, 258 |
+| `submit` | 555 | 623 | 555, 600 | 610, 625 |
+| Granted `lock` | 110 | 124 | 128, 134 | 128, 131 |
+| `unlock` | 221 | 239 | 250, 252 | 249, 265 |
+| Handoff | 359 | 383 | 245, 271 | 257, 284 |
+| With the holder's submit | 821 | 913 | 664, 682 | 645, 674 |
+| Handoff from another branch | 508 | 553 | 453, 852 | 433, 844 |
+| With the holder's submit | 1,118 | 1,212 | 952, 1,425 | 922, 1,380 |
+| Whole cycle with stock clients | 4,211 | 5,046 | 5,030, 5,538 | 4,309, 5,439 |
+| With the replaced hook | 5,800 | 6,717 | 4,538, 5,489 | 4,850, 5,751 |
+| `lock --sync` after 50 missed commits | 475 | 629 | 419 | 376 |
+| Clone of one directory | 12,943 | 15,237 | 14,057 | 14,254 |
+| `git lfs locks`; `git causal locks`, 1,000 locks | 142; 417 | 156; 526 | 158; 413 | 154; 425 |
+| `lock --sync`; `submit` of 24 MiB | 631; 1,397 | 494; 1,130 | 417; 1,409 | 422; 1,352 |
+| `submit`; `download` of 48 MiB; `lock --sync` after it | 1,049; 485; 377 | 1,176; 496; 415 | 1,356; 489; 403 | 1,257; 584; 453 |
+| Write and sync of 48 MiB | 41 | 41 | 41 | 44 |
+| Stolen CPU time, % | 0.2 | 0.6 | 0.2 | 0.1 |
+| Wrong answers | 0 | 0 | 0 | 0 |
+
+All four runs counted the same processes in the large working copy: 10 for `lock --sync`, 4 for `status`, 9 for `submit`, and 4 each for `lock` and `unlock`.
+
+- **Faster:** `lock --sync` with 200,000 files, by over 200 ms, and the handoff on one branch, by about 100 ms. The first still misses its target.
+- **No clear gain:** the ranges of `submit` with 200,000 files overlap. In the small clone it gained 10 to 40 ms, less than the round trip that it lost.
+- **Slower:** `unlock` with 200,000 files, by 100 to 180 ms, so that it now misses its target of 300. In the small clone, `lock`, `status` and `unlock` take 7 to 51 ms longer.
+  Read-only files are the likely cause, since `submit` and `unlock` now hash each released file and write the index once more. No run with `causal.readOnly=false` tested that.
+- **Not explained:** in each run of `a49b2640`, one of the two syncs with a carry and one of the two handoffs from another branch took 300 to 400 ms longer than the other. `45f7d8a0` had no second round to compare with.
+- **Not comparable:** the manual's earlier figures (`lock` 121–134, `lock --sync` 409–545, `status` 267–327, `submit` 481–580, `unlock` 225–239 ms) had no other traffic, and a history of 200,000 commits instead of 2,000.
