@@ -37,3 +37,10 @@ Three tests of `test/artist` failed in a full run of ab237905 that shared its 32
 `TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold` and `TestStaleChangesShowNoLockThatIsThenWithdrawn`. Each got `no_quorum`, which was the right answer.
 The last two cut a link, and need their request to be proposed before the follower notices. In the first, the healed follower lost its majority again, by its log.
 They are unchanged, and still assume that no process waits a second for a core.
+
+## Two failures on an idle machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestImportUploadsAgainWhatWasCollectedBeforeItsPush`, every time | The import now uploads through the bulk path, which stores objects after its reply. The test's one collection found none | It collects until an object is gone |
+| `TestClickActsOnlyOnTheStateThatItWasMeantFor`, once | By the page's text, a status had seen the file absent: the test's write deleted it first. No status runs during a job, so that result stayed | The page's tests replace a file by one rename |

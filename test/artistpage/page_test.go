@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -99,6 +100,13 @@ func drawGradient(t *testing.T) string {
 	var encoded strings.Builder
 	require.NoError(t, png.Encode(&encoded, gradient))
 	return encoded.String()
+}
+
+// WriteFile replaces the file in one step. A status that saw it absent or incomplete would stay on the page during a job.
+func (a artist) WriteFile(path, content string) {
+	a.Shell.WriteFile(".git/next-content", content)
+	require.NoError(a.t, os.MkdirAll(filepath.Dir(a.GetPath(path)), 0o700))
+	require.NoError(a.t, os.Rename(a.GetPath(".git/next-content"), a.GetPath(path)))
 }
 
 // saveFile replaces a file by a rename, as Blender does, which a read-only mode does not prevent.

@@ -237,9 +237,13 @@ func TestImportUploadsAgainWhatWasCollectedBeforeItsPush(t *testing.T) {
 	source.RunGit("config", "lfs.storage", "assets")
 	collectedCount := 0
 	collectGarbage := func() {
-		report, err := repository.NewClient("admin", "a").CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))})
-		require.NoError(t, err)
-		collectedCount += report.Replicas[0].LFSObjectCount
+		// The replica writes the objects of a bulk upload after its reply.
+		testcluster.WaitUntil(t, "a collection has deleted an uploaded object", func() bool {
+			report, err := repository.NewClient("admin", "a").CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))})
+			require.NoError(t, err)
+			collectedCount += report.Replicas[0].LFSObjectCount
+			return collectedCount > 0
+		})
 	}
 
 	require.NoError(t, importer.Run(t.Context(), importer.Options{
