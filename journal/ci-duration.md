@@ -28,3 +28,8 @@ The list of jobs is unchanged. `test/e2e`, `test/faults` and the storage package
 
 - **"Go programs waste system time on 32 threads."** Confining the sample to eight cores changed nothing: 220 CPU s against 221.
 - **"A profile at 199 Hz shows where the time goes."** It covered 52 of 236 CPU s, because most processes end before their first sample. A period of 0.2 ms is needed.
+
+## Whole phases
+
+On 32 otherwise quiet cores, the parallel phase of 54870e03 ended after 1,325 s, including 113 s of set-up. The exclusive jobs of b284bf95 took 850 s, beside a fault recording.
+That is about 35 minutes, against the aim of 20. Both runs of `test/artist` end after 13 minutes, and `test/faults` with `-race` takes 9.

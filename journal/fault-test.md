@@ -155,3 +155,7 @@ Many faults of the five-voter run hit two voters at once.
 Commit `9a8a775`, which changes only the retry of a forwarded submit, ran the `studio` load for another 10 minutes with no violation in
 142,068 operations. The faults were three kills of the leader, a pause, a power loss, and a symmetric, a one-link and four one-way partitions.
 The slowest release took 1.0 s, and the slowest of 1,491 writes at a cut-off replica 0.15 s.
+
+## The mutants, again
+
+At f724346e, `scripts/mutants.sh` caught all six mutants, at a load of 60 to 160. That was before the changes of [the grant's stalls](grant-stalls.md).

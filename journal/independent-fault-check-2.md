@@ -78,3 +78,12 @@ Corrections 6 and 10 are weaker than the rules that they replace. The manual pro
 | 8 | Required a download to succeed while its object was being purged | A purge fails running transfers | Availability excludes it |
 | 9 | Let a reconnecting clone give up at `missing_object` | A collection may refuse a push so | It repeats the push, and the refusal must overlap a collection |
 | 10 | Required a cut-off cache replica to serve every LFS object of its tips | A cache has only recently used objects | It serves the object or answers `unavailable`. Other replicas must still serve it |
+
+## After the last changes
+
+Run 8 recorded 762efe12 for 180 s at a load of 4 to 10, with 15 faults. It **failed** two rules, and no other.
+
+| Rule | Finding | Result |
+|---|---|---|
+| One cut link fails no request | 328 of 2,020 cases failed. The link between the leader and the cache was cut, and f684dd51 had just given caches a longer timeout | [Reverted](one-cut-link.md#cache-replicas). The server is again that of run 7, apart from a field in the log. The check was not repeated |
+| No file has a purged object's bytes | Each voter had six files with the first bytes of a purged version. By the record, none of those six was ever purged | Probably the check's error: it doubles a version below 100 kB, which copies that version's marker into its successors. The check is unchanged |

@@ -102,3 +102,16 @@ The single command in c was not traced. The first command at a silent replica st
 
 No server can answer on a lost connection. The client repeats such a submit at the next replica, which adds nothing if it has landed.
 The election was left alone. It already starts at the disconnect and assumes the loser's pre-vote, and its three trips of 140 ms leave 80 ms of the target.
+
+## Both targets on a quiet machine
+
+Three runs each of a49b2640, at a load of 9 to 15 on 32 cores. A compilation ran beside the third flood and the starved runs. No older build alternated with them. One more flood run was cut by a time limit before it had a result.
+
+| Run | Flood of a held file: grant p99 in a; b; c, ms (96; 96; 111) | Its slowest grants began at | Starved a: `git causal lock` p50 / maximum in a; b; c, ms (240) |
+|---|---|---|---|
+| 1 | 141; 78; 120 | 5.2 and 5.3 s | 202 / 203; 175 / 180; 175 / 184 |
+| 2 | 75; 75; 91 | | 203 / 211; 174 / 175; 175 / 183 |
+| 3 | 150; 103; 124 | 0.1 to 0.3 s | 203 / 209; 174 / 178; 175 / 182 |
+
+The starved leader meets its target. The flood does not, and its first second is not the only cause: the stall at 5.2 s of run 1 was not traced.
+A p99 here is the second slowest of 119 grants.

@@ -33,5 +33,8 @@ office was granted 0.32 s after the cut, in one run.
 ## Cache replicas
 
 [Four saturated caches](many-cache-replicas.md) came with 13 handovers in 8 minutes, whose reason the log did not give. In the simulation, cuts of up to 4 s between
-a cache and the leader cause such a series. A handover delays all offices by three trips, so a cache now needs a silence of 10 s. Its clients fail over meanwhile.
-Read replicas keep the short timeout, since they serve whole offices. The run on separate machines was not repeated, so its cause is inferred. The log now names each handover's reason.
+a cache and the leader cause such a series: ten cuts moved leadership ten times. The log now names each handover's reason.
+
+**Tried and reverted:** f684dd51 required a silence of 10 s from a cache, which ended those handovers in the simulation. [The recorded fault check](independent-fault-check-2.md#after-the-last-changes)
+then cut the link between a cache and the leader, and 328 requests failed, although one cut link must fail none. A delay cannot tell a saturated cache from a cut one.
+Not tried: a cache that reports its own saturation, so that `compareContacts` skips it as it skips a degraded member.

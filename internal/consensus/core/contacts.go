@@ -13,10 +13,6 @@ import (
 // stableContactDuration is how long a link must have worked before leadership moves back across it.
 const stableContactDuration = 30 * time.Second
 
-// cacheSilenceTimeout replaces the silence timeout where leadership would move for a cache replica. A handover delays
-// every office, and a cache that its readers saturate is silent for seconds toward one voter after another.
-const cacheSilenceTimeout = 10 * time.Second
-
 // contact is a period of the local clock in which messages passed between two members in both directions.
 type contact struct{ start, end time.Duration }
 
@@ -79,11 +75,7 @@ func (c *Core) compareContacts(voter *peerState, isTrue func(member *peerState, 
 // fails or returns does so for both at about the same time, which is not enough.
 func (c *Core) reachesMore(voter *peerState) bool {
 	isGained := func(member *peerState, own, reported contact) bool {
-		timeout := c.getSilenceTimeout(member)
-		if findMemberByName(c.knownTable, member.name).GetIsCache() {
-			timeout = cacheSilenceTimeout
-		}
-		return reported.end-max(reported.start, own.end) > timeout
+		return reported.end-max(reported.start, own.end) > c.getSilenceTimeout(member)
 	}
 	isLost := func(member *peerState, own, reported contact) bool {
 		return c.isReachable(member, quorumTimeout) && own.end-reported.end > c.getSilenceTimeout(member)

@@ -160,37 +160,3 @@ func TestEmptyVoterRejoinsWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 		}
 	})
 }
-
-// A cache replica that a build farm saturates is silent toward one voter after another.
-func TestCacheReplicaMovesLeadershipOnlyAfterALongCut(t *testing.T) {
-	t.Parallel()
-	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d")
-	w.setOfficeLinks()
-	if err := runWorld(w, func() {
-		a, d := w.replicas[0], w.replicas[3]
-		w.formCluster(w.replicas[:3])
-		a.addMember(d, core.RoleCache)
-		w.waitUntilReady(w.replicas)
-		termCount := len(w.checker.leaders)
-		cutLinkToLeader := func(duration time.Duration) {
-			toCache, fromCache := w.getLink(a.getStatus().Leader, "d"), w.getLink("d", a.getStatus().Leader)
-			toCache.isCut, fromCache.isCut = true, true
-			w.runFor(duration)
-			toCache.isCut, fromCache.isCut = false, false
-		}
-		for range 10 {
-			w.runFor(6 * time.Second)
-			cutLinkToLeader(w.drawDuration(4 * time.Second))
-		}
-		if electionCount := len(w.checker.leaders) - termCount; electionCount != 0 {
-			failRun("brief silences moved leadership %d times", electionCount)
-		}
-		w.runFor(6 * time.Second)
-		cutLinkToLeader(15 * time.Second)
-		if electionCount := len(w.checker.leaders) - termCount; electionCount != 1 {
-			failRun("a long cut moved leadership %d times, expected once", electionCount)
-		}
-	}); err != nil {
-		t.Fatal(err)
-	}
-}
