@@ -147,6 +147,9 @@ func (w *markerWriter) moveMarker(end logEnd) error {
 
 // scheduleMove starts a moveMarker, at once unless one is recent. It returns the error of an earlier one.
 func (w *markerWriter) scheduleMove(end logEnd) error {
+	if w.options.IsSynchronous {
+		return w.moveMarker(end)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.target = end

@@ -47,7 +47,8 @@ type Options struct {
 	// SegmentBytes is the preallocated size of a segment, 16 MiB by default. The last record of a
 	// segment may extend past it.
 	SegmentBytes int64
-	// IsSynchronous makes Append prepare and delete segments itself, so that a simulation is deterministic.
+	// IsSynchronous makes Append prepare and delete segments and rename the end marker itself. The Log then starts
+	// no goroutine, so that a simulation is deterministic.
 	IsSynchronous bool
 }
 

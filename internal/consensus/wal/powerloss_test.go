@@ -12,6 +12,35 @@ import (
 	"causal.example/causal/internal/consensus/wire"
 )
 
+// atomicRenameFS keeps a directory's sync out of a rename. A vfs.MemFS removes the old name and adds the new one in
+// two steps, so a concurrent sync could store a directory that has neither. No real file system does that.
+type atomicRenameFS struct {
+	vfs.FS
+	mutex sync.Mutex
+}
+
+func (fs *atomicRenameFS) Rename(oldPath, newPath string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.FS.Rename(oldPath, newPath)
+}
+
+func (fs *atomicRenameFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(path)
+	return atomicRenameDirectory{directory, fs}, err
+}
+
+type atomicRenameDirectory struct {
+	vfs.File
+	fs *atomicRenameFS
+}
+
+func (d atomicRenameDirectory) Sync() error {
+	d.fs.mutex.Lock()
+	defer d.fs.mutex.Unlock()
+	return d.File.Sync()
+}
+
 // crashImage is a disk after a power loss, with the indexes that Append had acknowledged before it.
 type crashImage struct {
 	disk                 *vfs.MemFS

@@ -17,7 +17,8 @@ const spareTestSegmentBytes = 1024
 
 // openWithInjector returns an open log with base index 1 on disk, whose operations first pass inject.
 func openWithInjector(t *testing.T, disk vfs.FS, inject func(errorfs.Op) error) (*Log, Options) {
-	options := Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(inject)), Directory: "/log", SegmentBytes: spareTestSegmentBytes}
+	injectedFS := errorfs.Wrap(&atomicRenameFS{FS: disk}, errorfs.InjectorFunc(inject))
+	options := Options{FS: injectedFS, Directory: "/log", SegmentBytes: spareTestSegmentBytes}
 	log, _, err := Open(options)
 	require.NoError(t, err)
 	require.NoError(t, log.Append(&wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}}))
@@ -96,4 +97,29 @@ func TestFailedRemovalIsReportedByALaterAppend(t *testing.T) {
 	<-log.removal.done
 	require.ErrorIs(t, log.Append(&wire.LogRecord{Entries: buildEntries(1, 41, 41)}), syscall.EIO)
 	require.ErrorIs(t, log.Close(), syscall.EIO)
+}
+
+func TestSynchronousLogFinishesAllFileOperationsWithinAppend(t *testing.T) {
+	options := writeLog(t, spareTestSegmentBytes, 1)
+	options.IsSynchronous = true
+	// Without a mutex, the race detector reports an operation on another goroutine.
+	operationCount := 0
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
+		operationCount++
+		return nil
+	}))
+	log, _, err := Open(options)
+	require.NoError(t, err)
+	defer log.Close()
+	for index := uint64(2); index <= 60; index++ {
+		base := &wire.LogBase{Index: index - 1, Term: 1}
+		require.NoError(t, log.Append(&wire.LogRecord{Base: base, Entries: buildEntries(1, index, index)}))
+		markers, err := listEndMarkers(options)
+		require.NoError(t, err)
+		require.Equal(t, []endMarker{{logEnd: log.getEnd()}}, markers)
+		numbers, err := listSegments(options)
+		require.NoError(t, err)
+		require.Len(t, numbers, len(log.segments))
+	}
+	require.Greater(t, log.segments[0].number, uint64(2))
 }
