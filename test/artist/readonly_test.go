@@ -1,9 +1,11 @@
 package artist_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -98,4 +100,38 @@ func TestUsersSettingTurnsReadOnlyFilesOffInANewClone(t *testing.T) {
 	bob := studio.join("bob", "a")
 	bob.runCausal("setup")
 	bob.expectWritable(harbor, docks, crate)
+}
+
+// The save keeps the size and the mtime, and uses a handle from before the command. Only the ctime can show it to Git.
+func TestPullKeepsAnEditThatDirectlyFollowsAModeChange(t *testing.T) {
+	for name, commands := range map[string][][]string{
+		"submit":          {{"causal", "submit", "-m", "Edit", harbor}},
+		"unlock":          {{"causal", "submit", "--keep-locks", "-m", "Edit", harbor}, {"causal", "unlock", harbor}},
+		"lock and status": {{"causal", "submit", "-m", "Edit", harbor}, {"causal", "lock", harbor}, {"status"}},
+		"edit and status": {{"causal", "submit", "-m", "Edit", harbor}, {"causal", "edit", harbor}, {"status"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, oldTime := studio.joinWithClone("alice", "a"), time.Now().Add(-time.Hour)
+			alice.runCausal("lock", harbor)
+			alice.WriteFile(harbor, "harbor v1")
+			require.NoError(t, os.Chtimes(alice.GetPath(harbor), time.Time{}, oldTime))
+			handle, err := os.OpenFile(alice.GetPath(harbor), os.O_WRONLY, 0)
+			require.NoError(t, err)
+			for _, arguments := range commands {
+				alice.RunGit(arguments...)
+			}
+
+			_, err = handle.WriteString("harbor v2")
+			require.NoError(t, errors.Join(err, handle.Close(), os.Chtimes(alice.GetPath(harbor), time.Time{}, oldTime)))
+
+			admin := studio.join("admin", "a")
+			if name == "lock and status" {
+				admin.RunGit("lfs", "unlock", "--force", harbor)
+			}
+			admin.edit(harbor, "harbor v3")
+			alice.RunExpectingFailure("would be overwritten", "git", "pull", "--ff-only")
+			alice.expectFile(harbor, "harbor v2")
+		})
+	}
 }

@@ -122,7 +122,7 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 	i.installed[file.Path] = written
 	// This follows the move, because Windows clears the read-only attribute of all links when it removes one.
 	if file.isReadOnly {
-		_ = tree.MakeReadOnly(file.Path) // Some file systems, such as exFAT, have no modes.
+		tree.MakeReadOnly(file.Path)
 	}
 	// The move has changed the ctime. The file may already have been saved.
 	if info, err := os.Lstat(destination); err == nil && isSameVersion(written, info) {

@@ -57,6 +57,11 @@ func markReadOnlyFiles(repo *gitrepo.Repository, write treeWrite, settingsIndex 
 // MakeWritable undoes the read-only mode of those of paths that are on disk. It leaves their entries in the index unchanged,
 // so Git examines the files again, and a save that follows at once cannot be hidden.
 func MakeWritable(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
+	recordModeChanges := snapshot.TrackModeChanges(repo, paths)
+	return errors.Join(setWriteBits(ctx, repo, paths), recordModeChanges(ctx))
+}
+
+func setWriteBits(ctx context.Context, repo *gitrepo.Repository, paths []string) error {
 	tree, foreign := repo.GetWorktree(), map[string]string{}
 	for _, path := range paths {
 		if err := tree.MakeWritable(path); errors.Is(err, fs.ErrPermission) {

@@ -4,7 +4,7 @@
 //
 //  1. No mode changes in a hook, or while Git holds the index. During a stopped merge or rebase, files only become writable.
 //  2. A chmod changes the ctime, which can be Git's only evidence of an edit. The new ctime enters the index only after
-//     the file was hashed again, under the rules of snapshot.IndexUpdate.
+//     the file was hashed again, under the rules of snapshot.IndexUpdate. Git stays out of an index that has it until its second has ended.
 //  3. The cost depends on the entries of the index that changed since the last run, and on the files that were left writable.
 package filemode
 
@@ -292,19 +292,15 @@ func findUnpushedEntries(ctx context.Context, repo *gitrepo.Repository, index *g
 	return isUnpushed, err
 }
 
-// changeModes fails at once if Git holds the index. It returns those of readOnlyPaths that were saved meanwhile, which it leaves writable.
+// changeModes fails if Git holds the index. It returns those of readOnlyPaths that were saved meanwhile, which it leaves writable.
 func changeModes(ctx context.Context, repo *gitrepo.Repository, readOnlyPaths, writablePaths []string) (editedPaths []string, _ error) {
 	if len(readOnlyPaths)+len(writablePaths) == 0 {
 		return nil, nil
 	}
-	lock, err := repo.Index.Lock(ctx, 0)
+	err := snapshot.MakeReadOnly(ctx, repo, readOnlyPaths)
 	if err != nil {
 		return nil, err
 	}
-	worktree.RunInParallel(len(readOnlyPaths), func(position int) {
-		_ = repo.GetWorktree().MakeReadOnly(readOnlyPaths[position]) // Another account's file, or one on exFAT, stays writable.
-	})
-	lock.Release()
 	// An interrupt must not leave an edited file read-only.
 	ctx = context.WithoutCancel(ctx)
 	writableError := checkout.MakeWritable(ctx, repo, writablePaths)

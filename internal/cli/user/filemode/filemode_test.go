@@ -291,11 +291,42 @@ func TestNoModeChangeHidesAnEditFromGit(t *testing.T) {
 	}
 }
 
-func TestScanRevealsAnEditInTheSecondOfTheModeChangeToGit(t *testing.T) {
-	c := newTestClone(t, "a.psd")
-	c.WriteFile("a.psd", "v1")
-	require.NoError(t, os.Chtimes(c.GetPath("a.psd"), time.Time{}, time.Now().Add(-time.Hour)))
+// commitOldFile pushes a version of path whose mtime is an hour old, so that its entry is never racy.
+func (c *testClone) commitOldFile(path string) {
+	c.WriteFile(path, "v1")
+	require.NoError(c.t, os.Chtimes(c.GetPath(path), time.Time{}, time.Now().Add(-time.Hour)))
 	c.push()
+}
+
+func TestGitSeesAnEditThatDirectlyFollowsTheChangeToReadOnly(t *testing.T) {
+	c := newTestClone(t, "a.psd")
+	c.commitOldFile("a.psd")
+	save := c.prepareSave("a.psd", "v2", saveKeepingTime)
+
+	c.expectReadOnly("a.psd")
+	c.Run("diff-files", "--quiet")
+	require.NoError(t, save())
+
+	require.Equal(t, "a.psd", c.Run("diff", "--name-only"))
+}
+
+// This clone has no hook. test/artist covers one that has.
+func TestGitSeesAnEditThatDirectlyFollowsTheChangeToWritableAndARefresh(t *testing.T) {
+	c := newTestClone(t, "a.psd")
+	c.commitOldFile("a.psd")
+	c.expectReadOnly("a.psd")
+
+	c.heldPaths = []string{"a.psd"}
+	c.expectReadOnly()
+	c.Run("update-index", "--refresh")
+	require.NoError(t, c.prepareSave("a.psd", "v2", saveKeepingTime)())
+
+	require.Equal(t, "a.psd", c.Run("diff", "--name-only"))
+}
+
+func TestScanRevealsAnEditInTheSecondOfItsEntrysCtimeToGit(t *testing.T) {
+	c := newTestClone(t, "a.psd")
+	c.commitOldFile("a.psd")
 	save := c.prepareSave("a.psd", "v2", saveKeepingTime)
 	c.expectReadOnly("a.psd")
 	require.NoError(t, save())

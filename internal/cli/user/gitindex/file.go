@@ -54,6 +54,22 @@ func NewFile(path string) *File { return &File{path: path} }
 // Read returns the current index, which is empty if the file is absent. It returns the same pointer while the file is unchanged.
 func (f *File) Read() (*Index, error) { return f.ReadVersion(f.path) }
 
+// ReadStat returns the stat data of the file, which is zero if it cannot be examined.
+func (f *File) ReadStat() Stat {
+	if info, err := os.Stat(f.path); err == nil {
+		return NewStat(info)
+	}
+	return Stat{}
+}
+
+// ReadPending returns the index in the lock file, which is empty unless the lock's holder has written a complete one.
+func (f *File) ReadPending() *Index {
+	if index, err := NewFile(f.path + ".lock").Read(); err == nil {
+		return index
+	}
+	return &Index{version: 2}
+}
+
 // IsDecoded reports whether this process has read a version of the index.
 func (f *File) IsDecoded() bool {
 	f.mutex.Lock()

@@ -26,11 +26,13 @@ import (
 const minPointerSize, maxPointerSize = 126, 144
 
 // RecordIndex notes the edits of unmaterialized versions, and then takes the snapshot that shows what a later staged edit replaces.
+// It follows each write of the index, and so also settles the recent mode changes.
 func RecordIndex(ctx context.Context, repo *gitrepo.Repository) error {
+	settleError := settleModeChanges(ctx, repo)
 	if _, err := recordUnmaterializedVersions(ctx, repo); err != nil {
-		return err
+		return errors.Join(settleError, err)
 	}
-	return repo.GetWorktree().SnapshotIndex()
+	return errors.Join(settleError, repo.GetWorktree().SnapshotIndex())
 }
 
 // recordUnmaterializedVersions updates this worktree's record from one read of the index, and returns it.

@@ -38,6 +38,14 @@ func InstallHook(directory, program string) (isInstalled bool, err error) {
 	return true, atomicfile.WriteFile(hookPath, []byte(script), 0o777)
 }
 
+// HasHook reports whether directory has an executable hook that runs HookSubcommand.
+func HasHook(directory string) bool {
+	hookPath := filepath.Join(directory, HookName)
+	content, _ := os.ReadFile(hookPath)
+	info, err := os.Stat(hookPath)
+	return err == nil && info.Mode()&0o111 != 0 && strings.Contains(string(content), HookSubcommand)
+}
+
 func isOwnHook(content string) bool {
 	body, hasHeader := strings.CutPrefix(content, hookHeader)
 	return hasHeader && !strings.Contains(strings.TrimSpace(body), "\n")

@@ -24,6 +24,15 @@ func WaitForNextTick(info fs.FileInfo) {
 	}
 }
 
+// MaxCtimeSecondWait bounds the time until a result of GetEndOfCtimeSecond.
+const MaxCtimeSecondWait = time.Second + fineTick
+
+// GetEndOfCtimeSecond returns a time after which a change of the file of info gets a ctime in a later second.
+// It counts from this call, so the file system's clock may differ from this computer's.
+func GetEndOfCtimeSecond(info fs.FileInfo) time.Time {
+	return time.Now().Add(MaxCtimeSecondWait - time.Duration(gitindex.NewStat(info).Changed.Nanoseconds))
+}
+
 // Observations has the blobs of the working files that this process has read or written. It is safe for concurrent use.
 type Observations struct{ byPath sync.Map }
 
