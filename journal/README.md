@@ -131,6 +131,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [The artist's page](artist-page.md)
 - [Read-only files, and editors](read-only-files.md)
 - [Read-only until locked, second design](read-only-until-locked.md)
+- [The second of a mode change](second-of-a-mode-change.md)
 - [The Blender add-on](blender-add-on.md)
 - [Which version Blender has in memory](blender-version-in-memory.md)
 - [Browsing files and edits on the server's pages](web-file-browser.md)

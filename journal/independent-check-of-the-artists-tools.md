@@ -16,7 +16,7 @@ with Chromium and Blender 3.4 in background mode. Most faults were found by read
 | Blender: if the backup of a newer file failed, as on a full disk, its truncated copy replaced that file | A backup counts once it is complete. Otherwise the file is renamed for the duration of the save | `scenario.py`, `wait_and_catch_up` |
 | Blender: Submit omitted unsaved painting, also in a packed image, and released the lock | It refuses, as Reload does | The same |
 | Blender: a remedy stayed valid on another branch, commit or working copy | It is discarded | The same |
-| `git causal status` reported an edit that Git missed, and `git pull` then overwrote it | A scan clears the mtime of that entry | `TestScanRevealsAnEditInTheSecondOfTheModeChangeToGit` |
+| `git causal status` reported an edit that Git missed, and `git pull` then overwrote it | A scan clears the mtime of that entry | `TestScanRevealsAnEditInTheSecondOfItsEntrysCtimeToGit` |
 
 Refusing to queue a submit at all was rejected: a download can take many minutes. "Submit all changes", above 1,000 files, names no file. So it sends a digest of the path, size and mtime
 of every change in the status that the page showed, and its job runs one more status to compare (`TestSubmitOfAllChangesRefusesChangesThatThePageDidNotShow`).
@@ -47,7 +47,7 @@ hides the write. A complete rule must therefore keep Git out of the index, or ev
 | Wait only if a lease shows an open handle | Linux only, and root can open the file afterwards |
 | The immutable attribute | It needs root, and Git could not replace the file |
 
-The rest stays a known issue. The write must bypass the mode, keep the size and restore the mtime within that second, and Git has the same gap after each checkout.
+The rest stayed a known issue, until [the first rule was built](second-of-a-mode-change.md). The write must bypass the mode, keep the size and restore the mtime within that second, and Git has the same gap after each checkout.
 
 ## Fixed later
 

@@ -20,7 +20,7 @@ that it left writable. A checkout predicts the rule and sets the mode before it 
 | Wait for the ctime's second to end before the hash | Half a second per submit on average |
 
 **Limit.** Git compares the ctime in seconds. So it misses an in-place write of the same size that restores the mtime, in the rest of the second in which the file
-became read-only. That needs root or an open handle, Git has the same gap after `git add`, and `git causal` compares nanoseconds.
+became read-only. That needs root or an open handle, Git has the same gap after `git add`, and `git causal` compares nanoseconds. [A later rule](second-of-a-mode-change.md) closed it, with that wait.
 
 ## Cost
 

@@ -28,6 +28,16 @@ and reveals an edit through the ctime instead of the index.
 | Leave the entry stale after a change to read-only too, and rely on the hook | No wait. But `git reset --keep` would refuse after each submit, libgit2 would list the file as edited, and the limit below would apply to every submit |
 | Wait in `lock` too | It would take five times as long, to cover only the limit below |
 
+## Cost in the tests
+
+Summed waits, from a build that logged them, at a load of 120 to 290 on 32 cores. Most test files are saved in the second of their mode change, or are in clones without read-only files.
+
+| Tests | Waits | Seconds of waiting | Summed duration of the tests, s |
+|---|---|---|---|
+| Every twelfth of `test/artist`, 80 tests | 21 | 16 | 256, without parallel subtests |
+| Two seeds of `test/model`, 120 steps each | 29 | 15 | 133 |
+| `test/artistpage` | 9 | 5 | Not summed |
+
 ## Limit
 
 After a change to writable, the rule needs the hook. It does not cover a program that refreshes the index without running hooks, or a pull that starts between another Git's refresh and its hook.
