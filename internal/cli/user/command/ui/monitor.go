@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/output"
 	"causal.example/causal/internal/cli/user/workspace"
@@ -81,6 +82,11 @@ func (m *monitor) updateState(update func(*pageState)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	update(&m.state)
+	m.notifyPages()
+}
+
+// notifyPages sends the state to each page. The caller holds the mutex.
+func (m *monitor) notifyPages() {
 	close(m.changed)
 	m.changed = make(chan struct{})
 }
@@ -108,8 +114,12 @@ func (m *monitor) getClone() *workspace.Workspace {
 
 // readStatus repeats a status during which a wait or the user's own command has updated the working copy.
 // That status may have taken an updated file for an edit, which would cause a false warning.
+// It also repeats a status with an unstable report. The last attempt can still have one.
 func (m *monitor) readStatus(mayLockIndex bool) (result statusResult, localBranch string) {
 	repo := m.clone.Load().Repo
+	m.mutex.Lock()
+	signatures := m.state.listSignatures()
+	m.mutex.Unlock()
 	for range maxStatusAttempts {
 		command := newProcess(m.ctx, m.root, []string{"git", "causal", "status"})
 		if !mayLockIndex {
@@ -126,9 +136,11 @@ func (m *monitor) readStatus(mayLockIndex bool) (result statusResult, localBranc
 			m.updateState(func(state *pageState) { state.keepNotices(events) })
 		}
 		result.Notices = slices.DeleteFunc(result.Notices, func(n notice.Notice) bool { return !isRepeated(n) })
+		hasUnstable := result.markUnstableReports(newWorkingFiles(repo), signatures)
+		signatures = result.signatures
 		isLocked := isIndexLocked(repo.GitDirectory)
 		index, _ := repo.Index.Read()
-		if head, _ := repo.Refs.ReadHead(m.ctx); !isLocked && index == oldIndex && head == oldHead || !timing.Sleep(m.ctx, statusDelay) {
+		if head, _ := repo.Refs.ReadHead(m.ctx); !hasUnstable && !isLocked && index == oldIndex && head == oldHead || !timing.Sleep(m.ctx, statusDelay) {
 			break
 		}
 	}
@@ -139,7 +151,7 @@ func (m *monitor) readStatus(mayLockIndex bool) (result statusResult, localBranc
 func (m *monitor) followStatus() {
 	for isFirst := true; m.commandSlot.Acquire(m.ctx, 1) == nil; isFirst = false {
 		m.mutex.Lock()
-		coveredSaveCount := len(m.state.Saves)
+		coveredSaveCount := m.state.SaveCount
 		m.mutex.Unlock()
 		result, localBranch := m.readStatus(isFirst)
 		if len(result.Files) > maxStatusFiles {
@@ -153,12 +165,16 @@ func (m *monitor) followStatus() {
 			if state.Status != nil && state.Status.Scope != result.Scope {
 				m.stopFeed()
 			}
-			state.Status, state.Saves, state.LocalBranch = &result, state.Saves[coveredSaveCount:], localBranch
+			hasReplaced := result.replaceUnstableReports(state.listFiles())
+			state.Status, state.LocalBranch = &result, localBranch
+			state.Saves = slices.DeleteFunc(state.Saves, func(save fileReport) bool { return save.saveNumber <= coveredSaveCount })
+			// The event of a file can have been handled since the status ended.
+			hasWithdrawn := state.withdrawOutdatedReports(newWorkingFiles(m.clone.Load().Repo), filestate.MatchEveryPath)
 			clear(m.isInStatus)
 			for _, file := range result.Files {
 				m.isInStatus[filekey.GetGroupKey(filekey.FromPath(api.DecodePath(file.Path)))] = true
 			}
-			if m.invalidateListings(); state.IsPolling || result.Code != "" || result.IsOffline {
+			if m.invalidateListings(); state.IsPolling || result.Code != "" || result.IsOffline || hasReplaced || hasWithdrawn {
 				interval = pollInterval
 			}
 		})

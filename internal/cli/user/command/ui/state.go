@@ -48,6 +48,9 @@ type statusResult struct {
 	Waiters      []api.WaitQueue       `json:"waiters"`
 	// ChangesDigest is the result of digestChanges for all files. It is set only if some are omitted.
 	ChangesDigest string `json:"changes_digest"`
+
+	// signatures has the files of all uncommitted changes, also of the omitted ones. They were read after the status.
+	signatures signaturesByPath
 }
 
 // fileReport has its next command as a remedy.
@@ -58,6 +61,12 @@ type fileReport struct {
 	// Key and GroupKey differ for a sidecar. They are for comparisons only.
 	Key      filekey.Key `json:"key"`
 	GroupKey filekey.Key `json:"group_key"`
+
+	// signature and isUnstable are set only for an uncommitted change. See stability.go.
+	signature  fileSignature
+	isUnstable bool
+	// saveNumber is the SaveCount that added a report to Saves.
+	saveNumber int
 }
 
 // newFileReport takes a report that was decoded or computed, with its next command.
@@ -76,6 +85,7 @@ func (r *statusResult) limitFiles() {
 	r.Files, r.Taken = slices.Clone(r.Files[:len(r.Files)-r.OmittedCount]), r.Taken[:min(len(r.Taken), maxStatusFiles)]
 	for index, file := range r.Files {
 		r.Files[index] = newFileReport(file.FileReport, file.NextArguments)
+		r.Files[index].signature, r.Files[index].isUnstable = file.signature, file.isUnstable
 	}
 }
 

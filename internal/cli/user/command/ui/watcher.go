@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/workspace"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -83,7 +84,7 @@ func (m *monitor) readFileEvents(watcher *treeWatcher) error {
 			paths := batch.takePaths(gitDirectory)
 			watcher.removeMovedDirectories(m.clone.Load().Repo, paths)
 			err = watcher.addNewDirectories(m.ctx, m.clone.Load().Repo, paths)
-			if len(paths) > maxExaminedPaths || len(paths) > 0 && m.examineSaves(paths) {
+			if len(paths) > 0 && m.examineSaves(paths) {
 				statusTimer.Reset(statusDelay)
 			}
 		}
@@ -127,34 +128,76 @@ func isIndexLocked(gitDirectory string) bool {
 	return err == nil
 }
 
-// examineSaves reports the changed files among paths, from the clone's view. Its cost does not depend on the other files.
+// examineSaves updates the reports of the files at and below paths. Above maxExaminedPaths, paths is incomplete.
 func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
-	clone := m.getClone()
+	reports, savedPaths, needsStatus := m.checkSavesAtOneIndex(paths)
+	files := newWorkingFiles(m.clone.Load().Repo)
+	isAffected := func(reportPath string) bool {
+		prefix := api.DecodePath(reportPath) + "/"
+		return len(paths) > maxExaminedPaths || slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(prefix, path+"/") })
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &m.state
+	needsStatus = needsStatus || slices.ContainsFunc(state.listFiles(), func(file fileReport) bool { return isAffected(file.Path) })
+	hasWithdrawn := state.withdrawOutdatedReports(files, isAffected)
+	if len(savedPaths) > 0 {
+		state.LastSavedPaths, state.SaveCount = savedPaths, state.SaveCount+1
+	}
+	for _, path := range savedPaths {
+		m.isInStatus[filekey.GetGroupKey(filekey.FromPath(path))] = true // A record can arrive after the server has answered the next status.
+	}
+	for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
+		report.saveNumber = state.SaveCount
+		state.Saves = append(state.Saves, report)
+	}
+	if hasWithdrawn || len(savedPaths) > 0 {
+		m.notifyPages()
+	}
+	return needsStatus
+}
+
+// checkSavesAtOneIndex repeats a check during which the index has changed. A submit can have committed and unlocked
+// a file between the scan and the read of the locks, which would make it look edited without a lock.
+func (m *monitor) checkSavesAtOneIndex(paths []string) (reports []fileReport, savedPaths []string, needsStatus bool) {
+	for range maxStatusAttempts {
+		clone := m.getClone()
+		oldIndex, _ := clone.Repo.Index.Read() // Status reports the error.
+		reports, savedPaths, needsStatus = m.checkSaves(clone, paths)
+		if index, _ := clone.Repo.Index.Read(); index == oldIndex {
+			return reports, savedPaths, needsStatus
+		}
+	}
+	return nil, nil, true
+}
+
+// checkSaves reports the changed files at and below paths, from the clone's view. Its cost does not depend on the other files.
+// It leaves an absent file to status, because a save can start with a delete or a rename.
+func (m *monitor) checkSaves(clone *workspace.Workspace, paths []string) (reports []fileReport, savedPaths []string, needsStatus bool) {
+	if len(paths) > maxExaminedPaths {
+		return nil, nil, true
+	}
 	changes, err := snapshot.ListChangesAt(m.ctx, clone.Repo, paths)
 	if err != nil || len(changes) > maxExaminedPaths {
-		return true
+		return nil, nil, true
 	}
 	// A checkout moves HEAD after the index, and in between its files look staged.
+	changes = slices.DeleteFunc(changes, func(change snapshot.Change) bool { return !change.IsUnstaged })
+	needsStatus = len(changes) > 0
 	saved := changeset.LocalFiles{}
-	saved.AddChanges(slices.DeleteFunc(changes, func(change snapshot.Change) bool { return !change.IsUnstaged }))
+	saved.AddChanges(slices.DeleteFunc(changes, func(change snapshot.Change) bool { return change.IsMissing }))
 	if len(saved) == 0 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return slices.ContainsFunc(m.state.listFiles(), func(file fileReport) bool {
-			return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(api.DecodePath(file.Path)+"/", path+"/") })
-		})
+		return nil, nil, needsStatus
 	}
-	reports, _ := m.view.checkFiles(m.ctx, clone, saved) // Status reports a failure.
-	m.updateState(func(state *pageState) {
-		state.LastSavedPaths, state.SaveCount = saved.ListPaths(), state.SaveCount+1
-		for key := range saved {
-			m.isInStatus[filekey.GetGroupKey(key)] = true // A record can arrive after the server has answered the next status.
+	checked, _ := m.view.checkFiles(m.ctx, clone, saved) // Status reports a failure.
+	files := newWorkingFiles(clone.Repo)
+	for _, file := range checked {
+		report := newFileReport(file, file.NextCommand)
+		if report.signature = files.readSignature(file.Path); report.signature.isOnDisk && !file.IsDeleted {
+			reports = append(reports, report)
 		}
-		for _, report := range reports[:min(len(reports), max(0, maxStatusFiles-len(state.Saves)))] {
-			state.Saves = append(state.Saves, newFileReport(report, report.NextCommand))
-		}
-	})
-	return true
+	}
+	return reports, saved.ListPaths(), true
 }
 
 // treeWatcher watches the directories that Git does not ignore. An editor's ignored caches can have more than the project.

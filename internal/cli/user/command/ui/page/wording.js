@@ -51,6 +51,8 @@ export function describeWarning(file) {
       text: "The two cannot be combined. Set yours aside to keep a copy on the server, and then choose which to continue with.",
     };
     case "elsewhere": return {tone: "warning", title: `${changed}, but its lock is in another copy of the project`, text: "If you edited it there, submit it there first."};
+    case "locked": case "new": case "mergeable":
+      return {tone: "warning", title: `${changed}, which needs your confirmation`, text: "If that was on purpose, check its box to submit it."};
     default: return {tone: "warning", title: `${changed} without locking it`, text: "Lock it now, before someone else edits it."};
   }
 }
