@@ -20,9 +20,10 @@ import bpy
 sys.path.insert(0, str(Path(__file__).parent))
 addon_utils.enable("causal", default_set=True)
 
-from causal import handle_save_start, poll_session  # noqa: E402
+from causal import follow_open_file, handle_load, handle_save_start, poll_session  # noqa: E402
 from causal.interface import format_commands, session  # noqa: E402
-from causal.session import OUTDATED_MESSAGE  # noqa: E402
+from causal.session import OUTDATED_MESSAGE, UNKNOWN_VERSION_MESSAGE  # noqa: E402
+from causal.version import write_marker  # noqa: E402
 
 TIMEOUT_SECONDS = 600
 
@@ -256,6 +257,49 @@ def recover_auto_saves(path: Path) -> None:
     assert b"_causal" not in path.read_bytes()
 
 
+def expect_unknown_version(path: Path, copy_number: int) -> None:
+    assert UNKNOWN_VERSION_MESSAGE in session.messages, session.messages
+    expect_outdated_data()
+    bpy.ops.causal.reload()
+    assert list_objects() == ["Crates", "Lamps"]
+    assert list_saved_objects(path.with_suffix(f".unsaved-{copy_number}.blend")) == ["Old sketch"]
+    expect_state("locked")
+    assert session.is_safe_to_edit() and UNKNOWN_VERSION_MESSAGE not in session.messages
+
+
+def recover_auto_save_without_marker(path: Path) -> None:
+    auto_save_path = path.with_name("autosave.blend")
+    addon_utils.disable("causal")
+    open_file(path)
+    add_object("Old sketch", is_modified=False)
+    write_auto_save(auto_save_path)
+    assert b"_causal" not in auto_save_path.read_bytes()
+    run_catch_up(path)
+
+    # The add-on is enabled after the recovery.
+    bpy.ops.wm.recover_auto_save(filepath=str(auto_save_path))
+    addon_utils.enable("causal", default_set=True)
+    follow_open_file()
+    expect_unknown_version(path, 1)
+
+    # It is enabled before, and has seen the same file on disk. That would prove the version of an ordinary load.
+    bpy.ops.wm.recover_auto_save(filepath=str(auto_save_path))
+    expect_unknown_version(path, 2)
+    open_file(path)
+    expect_state("locked")
+    assert session.is_safe_to_edit()
+
+    # Blender 3.6 and later pass the path that they have read.
+    for read_path, is_safe in ((path, True), (auto_save_path, False)):
+        write_marker(None)
+        handle_load(str(read_path), None)
+        expect_state("locked")
+        assert session.is_safe_to_edit() == is_safe, read_path
+    bpy.ops.causal.reload()
+    bpy.ops.causal.unlock()
+    expect_state("unlocked")
+
+
 def catch_up_during_load(path: Path) -> None:
     run_once(bpy.app.handlers.load_post, 0, lambda: run_catch_up(path))
     open_file(path)
@@ -293,6 +337,7 @@ STEPS = (
     catch_up,
     save_stale_file,
     recover_auto_saves,
+    recover_auto_save_without_marker,
     catch_up_during_load,
     catch_up_during_save,
 )

@@ -37,6 +37,7 @@ func TestTwoOfficesShareABlendFileThroughTheAddOn(t *testing.T) {
 	require.NoError(t, alice.runBlender(t.Context(), "create_file"))
 	bob, carol := studio.joinWithClone("bob", "b"), studio.joinWithClone("carol", "c")
 	loadClone, saveClone, recoveryClone := studio.joinWithClone("carol", "a"), studio.joinWithClone("carol", "a"), studio.joinWithClone("carol", "a")
+	unmarkedRecoveryClone := studio.joinWithClone("carol", "a")
 	require.NoError(t, alice.runBlender(t.Context(), "lock_and_edit"))
 	alicesContent := alice.ReadFile(blendFile)
 
@@ -61,6 +62,7 @@ func TestTwoOfficesShareABlendFileThroughTheAddOn(t *testing.T) {
 	saveClone.runCausal("edit", blendFile)
 	require.NoError(t, loadClone.runBlender(t.Context(), "catch_up_during_load"))
 	require.NoError(t, saveClone.runBlender(t.Context(), "catch_up_during_save"))
+	require.NoError(t, unmarkedRecoveryClone.runBlender(t.Context(), "recover_auto_save_without_marker"))
 	require.NoError(t, recoveryClone.runBlender(t.Context(), "recover_auto_saves"))
 	studio.expectLocks()
 }

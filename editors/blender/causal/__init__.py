@@ -7,6 +7,7 @@ import bpy
 from bpy.app.handlers import persistent
 
 from .interface import CLASSES, draw_indicator, session
+from .version import is_recovery
 
 bl_info = {
     "name": "Causal",
@@ -24,14 +25,14 @@ def get_open_path() -> Path | None:
 
 
 @persistent
-def handle_load(*_arguments: Any) -> None:
-    session.finish_load(get_open_path())
+def handle_load(read_path: str | None, *_arguments: Any) -> None:
+    session.finish_load(get_open_path(), is_recovery(read_path))
 
 
 def follow_open_file() -> None:
-    """Follows a file that was loaded before the add-on was enabled. Its version in memory is unknown."""
+    """Follows a file that was loaded before the add-on was enabled. It may be from a recovery, and so have unsaved work."""
     if session.document is None:
-        session.open_file(get_open_path())
+        session.finish_load(get_open_path(), may_be_recovered=True)
 
 
 @persistent

@@ -50,13 +50,15 @@ class Document:
         # Set between prepare_save and restore_backup, if the document is outdated.
         self._backup: Backup | None = None
 
-    def finish_load(self, previous: "Document | None", earliest_start_time: float) -> None:
+    def finish_load(self, previous: "Document | None", earliest_start_time: float, may_be_recovered: bool) -> None:
         """Identifies the loaded version, if it is provable. previous was open before the load, which began after earliest_start_time."""
         signature = read_signature(self.path)
         was_observed = previous is not None and (previous.path, previous._observed_signature) == (self.path, signature)
         # A reload reads path itself. A marker in that file is from a save without the add-on.
         if not (previous is not None and previous._is_reloading) and (marker := read_marker()):
             self._loaded_signature, self._has_unsaved_data = marker, True
+        elif may_be_recovered:
+            self._has_unsaved_data = True  # It was written without the add-on, so its version stays unknown.
         elif signature is not None and (was_observed or is_unchanged_since(self.path, earliest_start_time)):
             self._loaded_signature = signature
 
@@ -67,6 +69,9 @@ class Document:
         """Reports that the file is not provably the version from which the data in memory derives, as after a catch-up."""
         self._observed_signature = read_signature(self.path)
         return self._observed_signature != self._loaded_signature
+
+    def is_version_unknown(self) -> bool:
+        return self._loaded_signature == UNKNOWN_SIGNATURE
 
     def is_modified(self) -> bool:
         return bool(bpy.data.is_dirty or self._has_unsaved_data)

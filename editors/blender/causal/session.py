@@ -12,6 +12,10 @@ from .version import write_marker
 STATUS_INTERVAL_SECONDS = 60.0
 
 OUTDATED_MESSAGE = "The file on disk may be newer than the open version. Reload it before you edit."
+UNKNOWN_VERSION_MESSAGE = (
+    "The open data has no record of its version, so it is unknown whether it has the latest edit. "
+    "Save a copy and reload, and append your work from the copy."
+)
 
 STATE_DESCRIPTIONS = {
     "locked": "Locked by you",
@@ -60,11 +64,15 @@ class Session:
         # The documents with an unverified save. They need not be open any more.
         self._saved_documents: set[Document] = set()
 
-    def finish_load(self, path: Path | None) -> None:
+    def finish_load(self, path: Path | None, may_be_recovered: bool) -> None:
         previous = self.document
         self.open_file(path)
         if self.document is not None:
-            self.document.finish_load(previous, self._last_poll_time)
+            self.document.finish_load(previous, self._last_poll_time, may_be_recovered)
+            if may_be_recovered and self.document.is_version_unknown():
+                self.messages = [UNKNOWN_VERSION_MESSAGE]
+            elif UNKNOWN_VERSION_MESSAGE in self.messages:
+                self.messages.remove(UNKNOWN_VERSION_MESSAGE)
         self.update_marker()
 
     def update_marker(self) -> None:

@@ -1,5 +1,6 @@
 """Identifies the version of a file from which the data in memory derives. See journal/blender-version-in-memory.md."""
 
+import ctypes
 from pathlib import Path
 
 import bpy
@@ -16,6 +17,29 @@ MARKER_NAME = "_causal_version"
 
 # File systems take timestamps from a clock that lags by up to one tick of the kernel.
 CLOCK_TOLERANCE_SECONDS = 0.05
+
+
+class MainPrefix(ctypes.Structure):
+    """The first fields of struct Main in Blender 3.4 and 3.5, whose Python API has no property for recovered."""
+
+    _fields_ = (
+        ("list_pointers", ctypes.c_void_p * 2),
+        ("filepath", ctypes.c_char * 1024),
+        ("file_versions", ctypes.c_short * 4),
+        ("build_commit_timestamp", ctypes.c_uint64),
+        ("build_hash", ctypes.c_char * 16),
+        ("recovered", ctypes.c_bool),
+    )
+
+
+def is_recovery(read_path: str | None) -> bool:
+    """Reports that the last load read another file than bpy.data.filepath.
+
+    read_path is the argument of load_post, which is None before Blender 3.6.
+    """
+    if read_path is not None:
+        return Path(read_path).resolve() != Path(bpy.data.filepath).resolve()
+    return bool(MainPrefix.from_address(bpy.data.as_pointer()).recovered)
 
 
 def read_signature(path: Path) -> Signature:
@@ -39,7 +63,7 @@ def list_local_scenes() -> list[bpy.types.Scene]:
 
 
 def read_marker() -> Signature:
-    """Returns the signature that the loaded data has stored, or None if the data is not from a recovery."""
+    """Returns the signature that the loaded data has stored, or None if it has no marker."""
     markers = {str(scene[MARKER_NAME]) for scene in list_local_scenes() if MARKER_NAME in scene}
     return UNKNOWN_SIGNATURE if len(markers) > 1 else next(iter(markers), None)
 
