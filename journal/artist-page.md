@@ -35,6 +35,32 @@ So a save is first examined alone, with `snapshot.ListChangesAt` and the offline
 The wrong guess was that the first figure met the target: it was measured without a studio's standing locks. 10 ms of each figure is the wait for a save's last event.
 A search walks HEAD's trees, so its time grows with the project, also outside the sparse checkout. It was not measured at 2.5M files.
 
+## A status during a save
+
+An editor can delete or rename a file before it writes the new one. A status that scanned the path in between took it for the remains of an interrupted checkout.
+The page then cleared the box, and offered a `git restore` that would have overwritten the save. The alert "without locking it" was the default wording for any unsafe
+report without a problem text, also of a locked file. All of it stayed until the next status, which a running job delays.
+
+| Rule | Test |
+|---|---|
+| A warning or a delete is shown only if the file had the same size and mtime, or was absent, before and after that status. Otherwise status runs again, up to twice, and then the path keeps its earlier report | `TestStatusThatOverlapsASaveIsNotShown`, whose proxy finishes the save between the scan and the server's check |
+| The check of a single save reports no absent file | `TestSaveByRenameShowsNoDeleteAndLeavesNoTemporaryFile` |
+| An event withdraws the report of an absent file that has appeared, with the status's notices, and that of a new file that has disappeared, such as `.blend@` | The same, and `TestReportOfAnAbsentFileEndsWhenTheFileIsWritten` |
+| The check of a save is repeated if the index has changed meanwhile, as by a submit | None. It was found by reading |
+
+Each of the three tests fails with the old code. The box needed no rule: without a stored choice it follows the report, and a stored choice already outlasted the file's absence.
+
+| Rejected, without a trial | Why |
+|---|---|
+| Discard each status during which an event arrived | An event can arrive after the status has ended, polling has none, and one growing log file would stop all updates |
+| Compare each mtime with the start of the status | A file from the future would never be shown |
+| Let every later save replace the status's report | The clone's view can lack a newer edit, so a true conflict would turn into "without locking it" at each save |
+
+The cost: a delete, or a warning that no save has announced, takes a second status and 200 ms more. A file that is absent for that long is shown as deleted, until it is written.
+The times above were not measured again.
+
+A wrong guess in the tests: they held `causal-modes.1.lock` and waited for a job to start. A status takes that lock too, and then keeps the job from starting. They now need no job.
+
 ## Details that mattered
 
 - A background status took `index.lock` to refresh entries and modes, which can fail the user's own Git command. Only the first one may now.
