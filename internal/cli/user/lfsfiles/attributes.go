@@ -1,18 +1,18 @@
 package lfsfiles
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/attributes"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitattr"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -60,7 +60,7 @@ func FormatAttributesPattern(filePath string) string {
 var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
 
 // listLosingLFS returns those of paths that have the LFS filter in source and not in target.
-// It starts no process if the two have the same attributes files.
+// It reads no blob if the two have the same attributes files.
 func listLosingLFS(ctx context.Context, repo *gitrepo.Repository, source, target oid.ID, paths []string) ([]string, error) {
 	var sourceFiles, targetFiles []trees.File
 	for _, attributesPath := range ListAttributesPaths(paths) {
@@ -93,36 +93,27 @@ func ListAttributesPaths(paths []string) (attributesPaths []string) {
 }
 
 // SelectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.
-func SelectByFilter(
-	ctx context.Context, repo *gitrepo.Repository, attributesFiles []trees.File, paths []string, hasLFS bool,
-) ([]string, error) {
-	directory, err := os.MkdirTemp("", "git-causal-")
+func SelectByFilter(ctx context.Context, repo *gitrepo.Repository, attributesFiles []trees.File, paths []string, hasLFS bool) ([]string, error) {
+	blobsByPath := map[string]oid.ID{}
+	for _, file := range attributesFiles {
+		if file.Mode.IsRegular() {
+			blobsByPath[file.Path] = file.ID
+		}
+	}
+	readFile := func(filePath string) ([]byte, error) {
+		if blob, isPresent := blobsByPath[filePath]; isPresent {
+			return repo.Objects.ReadBlob(blob)
+		}
+		return nil, nil
+	}
+	resolver, err := attributes.NewResolver(repo.Config, repo.Root, repo.CommonDirectory, readFile, "filter")
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
-	// Before Git 2.40, check-attr reads another tree's attributes only from an index.
-	git := repo.Git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index")).
-		WithSetting("core.sparseCheckout", "false")
-	var entries []string
-	for _, file := range attributesFiles {
-		if file.Mode.IsRegular() {
-			entries = append(entries, "100644 "+file.ID.String()+"\t"+file.Path)
-		}
-	}
-	if err := git.WithInput(gitcli.JoinFields(entries)).Run(ctx, "update-index", "-z", "--index-info"); err != nil {
-		return nil, err
-	}
-	git = git.WithInput(gitcli.JoinFields(paths))
-	output, err := git.Read(ctx, "check-attr", "--cached", "-z", "--stdin", "filter")
-	var selected []string
-	// Each record has a path, an attribute and a value.
-	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {
-		if len(record) == 3 && (record[2] == "lfs") == hasLFS {
-			selected = append(selected, record[0])
-		}
-	}
-	return selected, err
+	return sets.SelectMatches(paths, func(filePath string) (bool, error) {
+		states, err := resolver.Lookup(filePath)
+		return err == nil && (states[0] == "=lfs") == hasLFS, cmp.Or(err, ctx.Err())
+	})
 }
 
 // prependText stores the file at filePath in commit, which may be absent, with text at its start.

@@ -9,7 +9,6 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -65,12 +64,11 @@ func addUnrecordedResolutions(ctx context.Context, repo *gitrepo.Repository, ver
 		return err
 	}
 	for _, merge := range merges {
-		// With "-c", Git lists only the files that differ from every parent.
-		output, err := repo.Git.Read(ctx, "diff-tree", "-r", "-c", "-z", "--name-only", "--no-commit-id", merge.String())
+		paths, err := repo.ListOwnPaths(merge)
 		if err != nil {
 			return err
 		}
-		if err := addResolutions(ctx, repo, merge, gitcli.SplitFields(output), versions); err != nil {
+		if err := addResolutions(ctx, repo, merge, paths, versions); err != nil {
 			return err
 		}
 	}
