@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // DiffEntries compares the spellings of one key in two trees.

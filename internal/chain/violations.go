@@ -1,8 +1,8 @@
 package chain
 
 import (
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/sets"
 )
 
 // ViolationSet collects at most one Violation per file. The zero value is empty.

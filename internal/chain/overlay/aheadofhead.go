@@ -2,8 +2,8 @@ package overlay
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // HasUnlinkedSidecarEdit reports whether at has an edit of a sidecar that was made while the sidecar was mergeable,

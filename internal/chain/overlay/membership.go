@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // PutStanding records the standing of a commit that the request adds to a scope.

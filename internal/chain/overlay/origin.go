@@ -2,8 +2,8 @@ package overlay
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // ClearOrigins empties the cache of FindOrigin, which is valid for one branch.

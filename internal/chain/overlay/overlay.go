@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // Overlay is the Ledger with the scopes, commits and links that one request has added so far.

@@ -6,9 +6,9 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/closure"
 	"causal.example/causal/internal/chain/overlay"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // CarryReason says why a carry includes a file.

@@ -5,9 +5,9 @@ import (
 	"sort"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // Draft is an unpushed commit, or content that is in no commit.

@@ -5,9 +5,9 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/moves"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // listDraftGroups returns the sets of several paths that the commits among drafts change together.

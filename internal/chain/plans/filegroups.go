@@ -2,8 +2,8 @@ package plans
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/sets"
 )
 
 // fileGroups is a partition of files into those that stay together. The zero value has each file by itself.

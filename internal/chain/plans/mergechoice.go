@@ -3,9 +3,9 @@ package plans
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // buildPlan applies the user's choices to each group of files, and lists what differs from Result.

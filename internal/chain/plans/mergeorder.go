@@ -9,10 +9,10 @@ import (
 	"causal.example/causal/internal/chain/closure"
 	"causal.example/causal/internal/chain/moves"
 	"causal.example/causal/internal/chain/overlay"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/chain/threeway"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // mergePlanner is the state of one PlanMerge.

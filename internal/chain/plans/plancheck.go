@@ -6,9 +6,9 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/moves"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // plannedTree is the result of a plan, which takes each file from some commit.

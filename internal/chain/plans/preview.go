@@ -4,9 +4,9 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/chain/pushcheck"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // Unpushed describes what a user's clone has and the server lacks.

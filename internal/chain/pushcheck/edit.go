@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
+	"causal.example/causal/internal/sets"
 )
 
 // classifyEdit returns file, a change that is no carry, unless it is mergeable.

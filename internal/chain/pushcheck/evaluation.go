@@ -5,9 +5,9 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/overlay"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // Evaluation is the state of one push or import: the effects and the violations

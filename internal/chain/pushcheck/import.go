@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/sets"
 )
 
 // importer is an evaluation that turns the violations of each branch into

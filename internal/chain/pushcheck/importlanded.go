@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // fileContent is one version of a file. The content of a delete is oid.Zero.

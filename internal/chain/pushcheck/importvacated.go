@@ -2,8 +2,8 @@ package pushcheck
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // addVacatedPathDepartures forks each file that a branch fills at a path which another branch has deleted or moved

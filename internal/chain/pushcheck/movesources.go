@@ -2,7 +2,7 @@ package pushcheck
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
+	"causal.example/causal/internal/sets"
 )
 
 // findSource follows the asset of link id back through the moves of scope, breadth first, and returns the first source

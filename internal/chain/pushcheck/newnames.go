@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // checkNewNames refuses the paths that step introduces and that Windows or Linux cannot check out.

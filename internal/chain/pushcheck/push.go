@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // branchGroup orders the branches of one push. An edit is thus linked on its

@@ -2,8 +2,8 @@ package pushcheck
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // MatchesRegistration reports whether the history of tip belongs to the unpushed branch that was registered.

@@ -2,9 +2,9 @@ package pushcheck
 
 import (
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // Limits on searching the history of a base link for a blob, so that the cost of a push does not grow with the

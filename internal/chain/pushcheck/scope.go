@@ -10,8 +10,8 @@ import (
 	"unicode/utf8"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // MaxScopeNameLength is the limit on the length of a scope name in bytes.

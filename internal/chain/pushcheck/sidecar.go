@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // requireRecords adds to the read set the records that have the head and the lock of chain.

@@ -3,9 +3,9 @@ package pushcheck
 import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/moves"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // supersedesHead reports whether parent brings in content from outside the scope of step

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // includesTrunkContent reports whether parent, where the file is still mergeable, was derived from link 0: it forked

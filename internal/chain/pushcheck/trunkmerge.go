@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // A merge of the trunk differs from its other parent in every file that the trunk

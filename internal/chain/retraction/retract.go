@@ -6,8 +6,8 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/overlay"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/sets"
 )
 
 // retraction is the set of links that one Retract voids.

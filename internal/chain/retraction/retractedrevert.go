@@ -3,8 +3,8 @@ package retraction
 import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/overlay"
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // ListRetractedReverts returns the Reuses that the caller must store with updates, the result of a retract.

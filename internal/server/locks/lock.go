@@ -21,6 +21,7 @@ import (
 	"causal.example/causal/internal/server/quota"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/withdrawal"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/state"
 )
@@ -169,10 +170,7 @@ func (w *WorkingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 	selected := make([]*chain.LockCheck, 0, len(checks.paths))
 	var refusals []*api.Refusal
 	isSeen := make(map[filekey.Key]bool, len(checks.paths))
-	isReserved := make(map[string]bool, len(body.ReservedPaths))
-	for _, path := range body.ReservedPaths {
-		isReserved[path] = true
-	}
+	isReserved := sets.FromSlice(body.ReservedPaths)
 	for index := range checks.paths {
 		check, err := checks.updateCheck(w, index)
 		if err != nil {

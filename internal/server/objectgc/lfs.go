@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/lfssync"
 	"causal.example/causal/internal/server/peerset"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -168,10 +169,7 @@ func (c *Collector) handleFindPinned(_ context.Context, _ string, request lfssyn
 	if err != nil {
 		return nil, err
 	}
-	isRoot := make(map[blobstore.ID]bool, len(roots.LFS))
-	for _, id := range roots.LFS {
-		isRoot[id] = true
-	}
+	isRoot := sets.FromSlice(roots.LFS)
 	var pinned []blobstore.ID
 	for _, object := range request.Objects {
 		if isRoot[object.ID] || c.confirmer.IsLeased(request.Repository, object.ID) {

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -138,10 +139,7 @@ func (s *Service) appendProvisionalPush(
 		return nil, err
 	}
 	input.bases = append(input.bases, earlier.Git...)
-	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
-	for _, id := range earlier.LFS {
-		isJournaled[id] = true
-	}
+	isJournaled := sets.FromSlice(earlier.LFS)
 	input.LFSObjects = slices.DeleteFunc(input.LFSObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
 	return s.storeProvisionalPush(ctx, attempt, input)
 }

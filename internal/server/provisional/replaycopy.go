@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/server/ancestry"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 )
@@ -78,10 +79,7 @@ func (r *updateReplay) applyIndependentCommits() (newTip oid.ID, err error) {
 // splitUnlandedCommits returns, oldest first, the unlanded commits that descend
 // from one of r.missingBase or r.copied, and the tips of the others.
 func (r *updateReplay) splitUnlandedCommits() (descendants, independentTips []oid.ID, _ error) {
-	isExcluded := map[oid.ID]bool{}
-	for _, commit := range slices.Concat(r.missingBase, r.Copied) {
-		isExcluded[commit] = true
-	}
+	isExcluded := sets.FromSlice(slices.Concat(r.missingBase, r.Copied))
 	for _, commit := range r.Unlanded {
 		parents, err := r.Git.GetParents(commit)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/server/ancestry"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -132,10 +133,7 @@ func findFastForwardBase(objects *evaluation.History, command gitproto.Command) 
 }
 
 func collectCommitSet(commits []oid.ID) map[oid.ID]bool {
-	isMember := make(map[oid.ID]bool, len(commits))
-	for _, commit := range commits {
-		isMember[commit] = true
-	}
+	isMember := sets.FromSlice(commits)
 	return isMember
 }
 

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -29,10 +30,7 @@ func (p *Attempt) refuseUnauthorizedCommits(objects *evaluation.History, rules c
 	if _, exists := objects.Keys.UnauthorizedCommitMarker().Get(objects.Reader); !exists {
 		return nil
 	}
-	isNew := make(map[oid.ID]bool, len(p.Plan.NewCommits))
-	for _, commit := range p.Plan.NewCommits {
-		isNew[commit] = true
-	}
+	isNew := sets.FromSlice(p.Plan.NewCommits)
 	for _, branch := range p.Plan.Branches {
 		commits, err := objects.Git.ListCommits(objects.Context, []oid.ID{branch.NewTip}, func(commit oid.ID) (bool, error) {
 			return !isNew[commit], nil

@@ -6,6 +6,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/server/locks"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -57,10 +58,7 @@ func (v *visit) parseLockSelection() (filter api.LockFilter, isSelected func(*st
 		matcher, err := search.newMatcher(time.Now())
 		return api.LockFilter{Scope: search.Scope, Owner: search.User}, matcher.matchLock, err
 	}
-	isNamed := map[string]bool{}
-	for _, lockID := range v.request.Form["id"] {
-		isNamed[lockID] = true
-	}
+	isNamed := sets.FromSlice(v.request.Form["id"])
 	if len(isNamed) <= 1 {
 		filter.ID = v.getField("id")
 	}

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // maxWalkedCommits is the length from which listing a history with git is faster than reading each commit.
@@ -69,10 +70,7 @@ func (h *History) OmitAccepted(
 	if err != nil {
 		return nil, err
 	}
-	isRewritable := make(map[oid.ID]bool, len(rewritable))
-	for _, id := range rewritable {
-		isRewritable[id] = true
-	}
+	isRewritable := sets.FromSlice(rewritable)
 	for _, id := range h.commits {
 		if _, isCarry := h.filesByCommit[id]; !isCarry && !isRewritable[id] {
 			return h.store.buildHistory(h.Tip, rewritable)

@@ -46,9 +46,7 @@ func (c *Checker) FindLockedEdits(ctx context.Context, locks []api.Lock) (Locked
 	for _, lock := range locks {
 		branches = append(branches, lock.Branch)
 	}
-	slices.Sort(branches)
-	branches = slices.Compact(branches)
-	branches = slices.DeleteFunc(branches, func(branch string) bool { return branch == c.repo.Branch })
+	branches = slices.DeleteFunc(sliceutil.ListDistinct(branches), func(branch string) bool { return branch == c.repo.Branch })
 	// The current branch is last, so that its advice replaces any other.
 	for _, branch := range append(branches, c.repo.Branch) {
 		if err := c.addBranchEdits(ctx, branch, recentTips[branch], locks, edits); err != nil {

@@ -36,26 +36,16 @@ func FormatIDLines(ids []oid.ID) string {
 
 // ListCommittedFiles returns the versions that the commits of revisions add, with the oldest commit's first.
 func ListCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...string) ([]trees.File, error) {
-	arguments := append([]string{"log", "--format=", "--topo-order", "--reverse", "--no-show-signature",
-		"--diff-merges=first-parent"}, RawDiffOptions...)
-	return ListNewFiles(ctx, git.WithSetting("log.showRoot", "true"), append(append(arguments, revisions...), "--"))
-}
-
-// RawDiffOptions make a Git command print what ParseRawDiff decodes.
-var RawDiffOptions = []string{"--raw", "-z", "--no-abbrev", "--no-renames"}
-
-// ListNewFiles runs a command that prints a raw diff, and returns its new side.
-func ListNewFiles(ctx context.Context, git gitcli.Runner, arguments []string) ([]trees.File, error) {
-	output, err := git.Read(ctx, arguments...)
+	arguments := []string{
+		"log", "--format=", "--topo-order", "--reverse", "--no-show-signature", "--diff-merges=first-parent",
+		"--raw", "-z", "--no-abbrev", "--no-renames",
+	}
+	output, err := git.WithSetting("log.showRoot", "true").Read(ctx, append(append(arguments, revisions...), "--")...)
 	if err != nil {
 		return nil, err
 	}
 	differences, err := ParseRawDiff(output)
-	files := make([]trees.File, len(differences))
-	for index, difference := range differences {
-		files[index] = difference.New
-	}
-	return files, err
+	return trees.ListNewFiles(differences), err
 }
 
 // FindSmallBlobs returns the blobs of regular files that are in the clone and have at most maxSize bytes.

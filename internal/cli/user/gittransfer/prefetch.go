@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/refdb"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -87,10 +88,7 @@ func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
 
 // FetchMissingBlobs downloads the blobs of those of files that the clone lacks.
 func FetchMissingBlobs(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
-	blobs := make([]oid.ID, len(files))
-	for index, file := range files {
-		blobs[index] = file.ID
-	}
+	blobs := sliceutil.MapSlice(files, func(file trees.File) oid.ID { return file.ID })
 	return FetchBlobs(ctx, repo, repo.Objects.ListMissing(blobs))
 }
 

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/conversion"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -33,9 +34,7 @@ func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options co
 		if err != nil {
 			return err
 		}
-		for _, difference := range differences {
-			paths = append(paths, difference.New.Path)
-		}
+		paths = append(paths, trees.ListPaths(differences)...)
 	}
 	paths = sliceutil.ListDistinct(paths)
 	corruptions, err := snapshot.FindCorruptions(ctx, repo, paths)

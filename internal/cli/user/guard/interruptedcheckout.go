@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/sets"
 )
 
 // maxCommandPaths is the number of paths up to which a printed command names each.
@@ -70,10 +71,7 @@ func buildGitCommand(repo *gitrepo.Repository, words string, paths []string) adv
 // removeNestedPaths omits the paths below another one of paths, as when a file replaces a directory.
 // The outer pathspec covers them, and "git restore" fails for a pathspec that matches nothing afterwards.
 func removeNestedPaths(paths []string) []string {
-	isListed := make(map[string]bool, len(paths))
-	for _, listed := range paths {
-		isListed[listed] = true
-	}
+	isListed := sets.FromSlice(paths)
 	return slices.DeleteFunc(slices.Clone(paths), func(listed string) bool {
 		for parent := path.Dir(listed); parent != "."; parent = path.Dir(parent) {
 			if isListed[parent] {

@@ -16,6 +16,7 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/lfscache"
+	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
@@ -33,10 +34,7 @@ const (
 
 // ReplaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held even if it fails.
 func (g *Guard) ReplaceLockedPlaceholders(ctx context.Context, locks []api.Lock) error {
-	paths := make([]string, len(locks))
-	for index, lock := range locks {
-		paths[index] = lock.Path
-	}
+	paths := sliceutil.MapSlice(locks, lockset.GetLockPath)
 	files, err := g.repo.Trees.LookUpFiles(g.repo.Head, paths)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // These match the reflog subjects of the Git commands that can take commits off a branch.
@@ -117,10 +118,7 @@ func findNewestDropped(repo *gitrepo.Repository, pushedTip oid.ID, oldTips []oid
 	if err != nil {
 		return oid.Zero, err
 	}
-	isNew := make(map[oid.ID]bool, len(newCommits))
-	for _, commit := range newCommits {
-		isNew[commit] = true
-	}
+	isNew := sets.FromSlice(newCommits)
 	for _, commit := range slices.Backward(absent) {
 		if isNew[commit] {
 			continue

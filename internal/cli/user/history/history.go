@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // findSharedBase returns the newest ancestor of HEAD on a shared branch, or zero if it has
@@ -115,14 +116,6 @@ func collectPaths(ctx context.Context, commits []oid.ID, listPaths func(commit o
 	return paths, nil
 }
 
-func listDifferencePaths(differences []trees.Difference) []string {
-	paths := make([]string, len(differences))
-	for index, difference := range differences {
-		paths[index] = difference.New.Path
-	}
-	return paths
-}
-
 // HadContent reports whether a commit in base..tip gave path that content.
 func HadContent(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, content oid.ID) (bool, error) {
 	return hadVersion(ctx, repo, base, tip, path, func(version trees.File) bool { return version.ID == content })
@@ -207,7 +200,7 @@ func ListChangedPaths(ctx context.Context, repo *gitrepo.Repository, base, tip o
 	}
 	return collectPaths(ctx, commits, func(commit oid.ID) ([]string, error) {
 		differencesByParent, err := repo.DiffWithParents(commit)
-		return listDifferencePaths(slices.Concat(differencesByParent...)), err
+		return trees.ListPaths(slices.Concat(differencesByParent...)), err
 	})
 }
 
@@ -229,10 +222,7 @@ func FindBaseRevision(ctx context.Context, repo *gitrepo.Repository) (oid.ID, er
 // IsUnpushedLine reports whether each of commits is unpushed and has exactly one parent.
 func IsUnpushedLine(ctx context.Context, repo *gitrepo.Repository, commits []oid.ID) (bool, error) {
 	unpushed, err := ListUnpushed(ctx, repo, commits...)
-	isUnpushed := make(map[oid.ID]bool, len(unpushed))
-	for _, commit := range unpushed {
-		isUnpushed[commit] = true
-	}
+	isUnpushed := sets.FromSlice(unpushed)
 	for _, commit := range commits {
 		parents, parentError := repo.Ancestry.ListParents(commit)
 		if err := cmp.Or(err, parentError); err != nil || len(parents) != 1 || !isUnpushed[commit] {

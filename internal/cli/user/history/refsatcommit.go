@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -41,7 +42,7 @@ func ListBranchesAt(ctx context.Context, repo *gitrepo.Repository, commit oid.ID
 		}
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "" || name == "HEAD" || name == ownName })
-	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > maxBranchesAtCommit {
+	if names = sliceutil.ListDistinct(names); len(names) > maxBranchesAtCommit {
 		return "", err
 	}
 	return strings.Join(names, " "), err

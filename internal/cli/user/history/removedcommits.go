@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
@@ -27,10 +28,7 @@ func ListRemovedCommits(ctx context.Context, repo *gitrepo.Repository, commit, t
 	if added, err := repo.ListRange(tip, commit); err != nil || len(added) == len(newCommits) {
 		return nil, err
 	}
-	isNew := make(map[oid.ID]bool, len(newCommits))
-	for _, id := range newCommits {
-		isNew[id] = true
-	}
+	isNew := sets.FromSlice(newCommits)
 	excluded := []oid.ID{tip}
 	for _, trunk := range trunks {
 		trunkTip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(trunk))

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -76,7 +77,7 @@ func ListPathsChangedByUnpushed(ctx context.Context, repo *gitrepo.Repository, t
 	}
 	paths, err := collectPaths(ctx, commits, func(commit oid.ID) ([]string, error) {
 		differences, err := repo.DiffWithFirstParent(commit)
-		return listDifferencePaths(differences), err
+		return trees.ListPaths(differences), err
 	})
-	return slices.Compact(slices.Sorted(slices.Values(paths))), err
+	return sliceutil.ListDistinct(paths), err
 }

@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/cli/user/lfstransfer"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
@@ -104,10 +105,7 @@ func selectInBatches(
 ) (pointerSet, error) {
 	isSelected := pointerSet{}
 	for batch := range slices.Chunk(pointers, batchSize) {
-		objects := make([]client.Object, len(batch))
-		for index, pointer := range batch {
-			objects[index] = client.Object(pointer)
-		}
+		objects := sliceutil.MapSlice(batch, func(pointer lfspointer.Pointer) client.Object { return client.Object(pointer) })
 		selected, err := selectObjects(ctx, objects)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
@@ -88,10 +89,7 @@ func (c Cache) listReplacedFiles(ctx context.Context) ([]lfsfiles.PointerFile, e
 	if err != nil {
 		return nil, err
 	}
-	paths := make([]string, len(changes))
-	for index, change := range changes {
-		paths[index] = change.Path
-	}
+	paths := sliceutil.MapSlice(changes, func(change snapshot.Change) string { return change.Path })
 	files, err := c.WorkingCopy.Trees.LookUpFiles(c.WorkingCopy.Head, paths)
 	if err != nil {
 		return nil, err
@@ -120,10 +118,7 @@ func (c Cache) SelectLostVersions(ctx context.Context, files []lfsfiles.PointerF
 	files = slices.DeleteFunc(files, func(file lfsfiles.PointerFile) bool { return store.HasObject(file.Pointer) })
 	isOnServer := pointerSet{}
 	if asksServer {
-		absent := make([]lfspointer.Pointer, len(files))
-		for index, file := range files {
-			absent[index] = file.Pointer
-		}
+		absent := sliceutil.MapSlice(files, func(file lfsfiles.PointerFile) lfspointer.Pointer { return file.Pointer })
 		if isOnServer, err = c.findOnServer(ctx, absent); err != nil {
 			return nil, err
 		}

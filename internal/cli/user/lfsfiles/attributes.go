@@ -8,13 +8,13 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/sets"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/attributes"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // TrackWithLFS returns the attributes files with which commit would check out those of paths

@@ -51,12 +51,3 @@ func ListAbsentVersions(ctx context.Context, repo *gitrepo.Repository, tip oid.I
 	}
 	return versions, err
 }
-
-// BuildIDSet returns the set of ids.
-func BuildIDSet(ids []oid.ID) map[oid.ID]bool {
-	isMember := make(map[oid.ID]bool, len(ids))
-	for _, id := range ids {
-		isMember[id] = true
-	}
-	return isMember
-}

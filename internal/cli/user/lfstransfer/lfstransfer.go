@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/lfsstore"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/lfspointer"
 )
 
@@ -176,10 +177,7 @@ func (t Transfers) downloadObject(ctx context.Context, request Request, action c
 
 // requestBatch returns the server's results by object id.
 func (t Transfers) requestBatch(ctx context.Context, operation client.Operation, requests []Request) (map[string]client.BatchResult, error) {
-	objects := make([]client.Object, len(requests))
-	for index, request := range requests {
-		objects[index] = client.Object(request.Pointer)
-	}
+	objects := sliceutil.MapSlice(requests, func(request Request) client.Object { return client.Object(request.Pointer) })
 	results, err := t.Server.RequestBatch(ctx, operation, objects)
 	resultsByID := make(map[string]client.BatchResult, len(results))
 	for _, result := range results {

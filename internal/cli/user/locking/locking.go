@@ -153,8 +153,7 @@ func advanceBase(ctx context.Context, repo *gitrepo.Repository, server *connecti
 		return false
 	}
 	revisions := sliceutil.MapSlice(refusal.ListRefusedFiles(result), func(file *api.Refusal) string { return file.MissingRevision })
-	slices.Sort(revisions)
-	for _, revision := range slices.Compact(revisions) {
+	for _, revision := range sliceutil.ListDistinct(revisions) {
 		if isInHead, _ := positions.ContainsRevision(repo, repo.Head, revision); !isInHead {
 			return false
 		}

@@ -56,7 +56,7 @@ func (l *Locker) syncAndLock(ctx context.Context, job *lockJob, err error) error
 			return err
 		}
 		synced := slices.Concat(job.result.Synced, refusal.ListRefusedPaths(err))
-		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
+		job.result.Synced = sliceutil.ListDistinct(synced)
 		if err := updateRequestedPaths(l.repo, job); err != nil || len(job.request.Paths) == 0 {
 			return err
 		}
@@ -409,9 +409,7 @@ func listDeletedSidecars(ctx context.Context, repo *gitrepo.Repository, owners [
 		if err != nil {
 			return nil, err
 		}
-		for _, sidecar := range sidecars {
-			paths = append(paths, sidecar.Path)
-		}
+		paths = append(paths, snapshot.ListFilePaths(sidecars)...)
 	}
 	working, err := snapshot.ReadWorkingFiles(ctx, repo, slices.DeleteFunc(paths, pathspec.MatchFiles(owners)), false)
 	var deleted []string

@@ -169,7 +169,7 @@ func applyMergeReply(ctx context.Context, repo *gitrepo.Repository, server *conn
 	if err != nil {
 		return plan, err
 	}
-	plan.CorrectedPaths = sliceutil.MapSlice(files, func(file trees.File) string { return file.Path })
+	plan.CorrectedPaths = snapshot.ListFilePaths(files)
 	isDecided := pathspec.MatchFiles(slices.Concat(plan.CorrectedPaths, plan.StalePaths, plan.UndecidedPaths))
 	plan.TextConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
 	lostEdits, err := rewrite.ListLostEdits(ctx, repo, merge, sliceutil.MapSlice(reply.RenamedEdits, api.DecodePath), files)

@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/shell"
 )
@@ -183,10 +184,7 @@ func (w *TextWriter) PrintPaths(label string, paths []string) {
 
 // PrintLocks is PrintPaths for the paths of locks.
 func (w *TextWriter) PrintLocks(label string, locks []api.Lock) {
-	paths := make([]string, len(locks))
-	for index, lock := range locks {
-		paths[index] = lock.Path
-	}
+	paths := sliceutil.MapSlice(locks, func(lock api.Lock) string { return lock.Path })
 	w.PrintPaths(label, paths)
 }
 

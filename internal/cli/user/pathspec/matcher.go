@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -43,10 +44,7 @@ func NewMatcher(selectors []Selector) Matcher {
 
 // MatchFiles returns a function that tests for one of paths, in any letter case.
 func MatchFiles(paths []string) func(filePath string) bool {
-	selectors := make([]Selector, len(paths))
-	for index, filePath := range paths {
-		selectors[index] = Selector{Path: filePath, Kind: KindFile}
-	}
+	selectors := sliceutil.MapSlice(paths, func(filePath string) Selector { return Selector{Path: filePath, Kind: KindFile} })
 	matcher := NewMatcher(selectors)
 	return func(filePath string) bool { return matcher.matchKey(filekey.FromPath(filePath)) }
 }

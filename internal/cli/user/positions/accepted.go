@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -44,10 +45,7 @@ func SelectFormerCommits(ctx context.Context, server *connection.Connection, bra
 		return nil, err
 	}
 	for batch := range slices.Chunk(commits, WalkBatchSize) {
-		revisions := make([]api.BranchRevision, len(batch))
-		for index, commit := range batch {
-			revisions[index] = api.BranchRevision{Ref: api.BranchRefPrefix + branch, Revision: commit.String()}
-		}
+		revisions := sliceutil.MapSlice(batch, func(commit oid.ID) api.BranchRevision { return BuildTipQuery(branch, commit, 0) })
 		missing, _, err := server.ListMissingRevisions(ctx, revisions)
 		if err != nil {
 			return nil, err

@@ -15,7 +15,6 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lfsfiles"
@@ -25,6 +24,7 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/timing"
@@ -260,7 +260,7 @@ func refuseAbsentVersions(ctx context.Context, repo *gitrepo.Repository, server 
 	if len(absent) == 0 {
 		return nil
 	}
-	paths := slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file trees.File) string { return file.Path }))))
+	paths := sliceutil.ListDistinct(snapshot.ListFilePaths(absent))
 	return advice.Refuse(refusal.CodeLocalEdits,
 		"The push needs a version of "+refusal.SummarizePaths(paths)+" that the server has lost and this clone never downloaded.",
 		advice.NewRemedy("Its author can send it again. For the missing commits of this clone, follow the advice of", advice.Run("git causal resend")))

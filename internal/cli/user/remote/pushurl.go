@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitcli"
 )
 
@@ -136,11 +138,7 @@ func (r *Remote) fetchReplicaURLs(ctx context.Context, credentials Credentials) 
 		return nil, err
 	}
 	replicas, err := server.ListReplicas(ctx)
-	replicaURLs := make([]string, len(replicas))
-	for index, replica := range replicas {
-		replicaURLs[index] = replica.URL
-	}
-	return replicaURLs, err
+	return sliceutil.MapSlice(replicas, func(replica api.Replica) string { return replica.URL }), err
 }
 
 // splitPushURL returns pushURL without its credentials, and those, if it names the repository at a replica.

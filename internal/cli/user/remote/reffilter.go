@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/gitproto"
 )
@@ -212,5 +213,5 @@ func (r *Remote) listFollowedBranches(ctx context.Context, remoteName string) ([
 			branches = append(branches, strings.TrimPrefix(upstream, api.BranchRefPrefix))
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(branches))), err
+	return sliceutil.ListDistinct(branches), err
 }

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/restore"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -63,7 +64,7 @@ func (r VersionReader) listPossibleCopies(
 		return nil, err
 	}
 	candidates = append(candidates, connected...)
-	for _, candidate := range slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), isWritten) {
+	for _, candidate := range slices.DeleteFunc(sliceutil.ListDistinct(candidates), isWritten) {
 		var isOccupied bool
 		if isRedirector {
 			isOccupied, err = r.hasVersion(candidate, asset.Version)

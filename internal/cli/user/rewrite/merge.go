@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -131,7 +132,7 @@ func removeDisplacedFiles(repo *gitrepo.Repository, merge *Merge) (err error) {
 			}
 		}
 	}
-	merge.Conflicts = slices.Compact(slices.Sorted(slices.Values(merge.Conflicts)))
+	merge.Conflicts = sliceutil.ListDistinct(merge.Conflicts)
 	merge.Tree, err = repo.Trees.ReplaceFiles(merge.Tree, displaced)
 	return err
 }

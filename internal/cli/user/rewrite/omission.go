@@ -8,8 +8,8 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
-	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // PlanOmission returns the Rewriting that copies the unpushed ancestors of tip onto onto, without omitted.
@@ -21,7 +21,7 @@ func PlanOmission(ctx context.Context, repo *gitrepo.Repository, tip, onto oid.I
 		return rewriting, err
 	}
 	unpushed, err := history.ListUnpushed(ctx, repo, tip)
-	isUnpushed, isOmitted, hasCopiedAncestor := lfsfiles.BuildIDSet(unpushed), lfsfiles.BuildIDSet(omitted), map[oid.ID]bool{}
+	isUnpushed, isOmitted, hasCopiedAncestor := sets.FromSlice(unpushed), sets.FromSlice(omitted), map[oid.ID]bool{}
 	isCopied := func(id oid.ID) bool { return hasCopiedAncestor[id] }
 	for _, id := range commits {
 		if !isUnpushed[id] && !isOmitted[id] {

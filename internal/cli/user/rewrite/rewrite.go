@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -288,7 +289,7 @@ func repeatResolutions(
 	}
 	var files []trees.File
 	var appliedPaths, conflicts []string
-	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
+	for _, path := range sliceutil.ListDistinct(slices.Concat(paths, old.Conflicts)) {
 		file, isApplied, err := repeatResolution(ctx, repo, path, original.Tree, old, merge)
 		switch {
 		case err != nil:

@@ -80,11 +80,7 @@ func DescribeTree(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, pa
 	if err != nil {
 		return draft, err
 	}
-	files := make([]trees.File, len(differences))
-	for index, difference := range differences {
-		files[index] = difference.New
-	}
-	draft.Changes, err = DescribeFiles(ctx, repo, files)
+	draft.Changes, err = DescribeFiles(ctx, repo, trees.ListNewFiles(differences))
 	return draft, err
 }
 

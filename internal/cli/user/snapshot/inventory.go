@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -77,11 +78,7 @@ func ReadInventory(ctx context.Context, repo *gitrepo.Repository, paths []string
 
 // ListWorkingFiles returns the versions on disk.
 func (i Inventory) ListWorkingFiles() []trees.File {
-	files := make([]trees.File, len(i.Files))
-	for index, versions := range i.Files {
-		files[index] = versions.Working
-	}
-	return files
+	return sliceutil.MapSlice(i.Files, func(versions LocalVersions) trees.File { return versions.Working })
 }
 
 // CommitInventory stores the versions of inventory on top of HEAD, without moving any ref. An edit that only
@@ -129,11 +126,7 @@ func IndexByPath(files []trees.File) map[string]trees.File {
 
 // ListFilePaths returns the paths of files, in their order.
 func ListFilePaths(files []trees.File) []string {
-	paths := make([]string, len(files))
-	for index, file := range files {
-		paths[index] = file.Path
-	}
-	return paths
+	return sliceutil.MapSlice(files, func(file trees.File) string { return file.Path })
 }
 
 // ReadStagedFiles returns the version that the index has of each of paths.

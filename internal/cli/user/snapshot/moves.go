@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -93,10 +94,7 @@ func mapMovedPaths(
 		return nil, err
 	}
 	paths := map[filekey.Key][]string{}
-	changes := make([]chain.Change, len(differences))
-	for index, difference := range differences {
-		changes[index] = toChange(difference)
-	}
+	changes := sliceutil.MapSlice(differences, toChange)
 	detectedMoves, err := moves.DetectMoves(changes, nil, localEvidence{ctx: ctx, repo: repo})
 	for _, move := range detectedMoves {
 		for _, member := range move {
@@ -123,7 +121,7 @@ func ListPathsNamed(ctx context.Context, repo *gitrepo.Repository, name string) 
 	pattern := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`).Replace(name)
 	output, err := repo.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
 		"--branches", "--remotes="+repo.Remote, "--", ":(top,glob)**/"+pattern)
-	return slices.Compact(slices.Sorted(slices.Values(gitcli.SplitFields(output)))), err
+	return sliceutil.ListDistinct(gitcli.SplitFields(output)), err
 }
 
 // Moves has the paths of each move of unmergeable files, followed by their changed sidecars.
@@ -165,7 +163,7 @@ func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Cha
 		return nil, err
 	}
 	// Git lists a path twice if it is both untracked and a staged delete.
-	paths := slices.Compact(slices.Sorted(slices.Values(ListChangedPaths(changes, func(Change) bool { return true }))))
+	paths := sliceutil.ListDistinct(ListChangedPaths(changes, func(Change) bool { return true }))
 	working, err := ReadWorkingFiles(ctx, repo, paths, false)
 	if err != nil {
 		return nil, err
@@ -204,11 +202,7 @@ func isRemovedSinceConflict(repo *gitrepo.Repository, working, ours, theirs tree
 func detectMoves(
 	ctx context.Context, repo *gitrepo.Repository, differences []trees.Difference, pathsOnDisk map[oid.ID]string,
 ) (Moves, error) {
-	paths := make([]string, len(differences))
-	for index, difference := range differences {
-		paths[index] = difference.New.Path
-	}
-	hasAttribute, err := FindUnmergeable(ctx, repo, paths)
+	hasAttribute, err := FindUnmergeable(ctx, repo, trees.ListPaths(differences))
 	if err != nil {
 		return nil, err
 	}

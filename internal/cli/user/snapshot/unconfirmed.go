@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/oid"
 )
@@ -97,5 +98,5 @@ func ListRestoreObstacles(repo *gitrepo.Repository, changes []Change) ([]string,
 		}
 	}
 	obstacles = slices.DeleteFunc(obstacles, func(path string) bool { return isListed[path] })
-	return slices.Compact(slices.Sorted(slices.Values(obstacles))), nil
+	return sliceutil.ListDistinct(obstacles), nil
 }

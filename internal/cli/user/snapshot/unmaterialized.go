@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -214,7 +215,7 @@ func ListUnmaterializedEdits(ctx context.Context, repo *gitrepo.Repository, chan
 			paths = append(paths, edit.Old.Path)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(paths))),
+	return sliceutil.ListDistinct(paths),
 		updateUnmaterializedVersions(repo, func(stored unmaterializedVersions) error { maps.Copy(stored, omitted); return nil })
 }
 

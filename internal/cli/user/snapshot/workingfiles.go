@@ -20,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/lfsstore"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
@@ -73,11 +74,7 @@ func ReadWorkingFiles(ctx context.Context, repo *gitrepo.Repository, paths []str
 	if err != nil {
 		return nil, err
 	}
-	files := make([]trees.File, len(examined))
-	for position, file := range examined {
-		files[position] = file.File
-	}
-	return files, nil
+	return sliceutil.MapSlice(examined, func(file WorkingFile) trees.File { return file.File }), nil
 }
 
 // Conversion is how Git makes a blob of a file.
@@ -306,10 +303,7 @@ func (h fileHasher) hashThroughGit(ctx context.Context, files []*WorkingFile) er
 		return err
 	}
 	defer os.RemoveAll(directory)
-	staged := make([]trees.File, len(files))
-	for position, file := range files {
-		staged[position] = GetFile(file.staged)
-	}
+	staged := sliceutil.MapSlice(files, func(file *WorkingFile) trees.File { return GetFile(file.staged) })
 	indexPath := filepath.Join(directory, "index")
 	git, err := CreateFilterIndex(h.repo, h.repo.Git, indexPath, h.index, staged)
 	if err != nil {

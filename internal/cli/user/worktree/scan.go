@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"causal.example/causal/internal/cli/user/gitindex"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
 )
 
@@ -91,5 +92,5 @@ func (w Worktree) ListSpellings(paths []string) []string {
 		}
 	}
 	visitDirectory("", "")
-	return slices.Compact(slices.Sorted(slices.Values(spellings)))
+	return sliceutil.ListDistinct(spellings)
 }

@@ -150,7 +150,7 @@ func addMergedMoveHalves(ctx context.Context, repo *gitrepo.Repository, plan mer
 		return err
 	}
 	paths = append(paths, sliceutil.MapSlice(changes, func(change snapshot.Change) string { return change.Path })...)
-	working, err := snapshot.ReadWorkingFiles(ctx, repo, slices.Compact(slices.Sorted(slices.Values(paths))), true)
+	working, err := snapshot.ReadWorkingFiles(ctx, repo, sliceutil.ListDistinct(paths), true)
 	if err != nil {
 		return err
 	}

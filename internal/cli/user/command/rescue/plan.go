@@ -15,7 +15,6 @@ import (
 	"causal.example/causal/internal/cli/user/plan/rescue"
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/rewrite"
-	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/oid"
@@ -286,6 +285,5 @@ func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
 	if err != nil || len(differences) == 0 {
 		return repo.SharedBase, err
 	}
-	files := sliceutil.MapSlice(differences, func(difference trees.Difference) trees.File { return difference.New })
-	return commitEntries(ctx, p.rescuer.repo, repo.SharedBase, files, squashSubject)
+	return commitEntries(ctx, repo, repo.SharedBase, trees.ListNewFiles(differences), squashSubject)
 }

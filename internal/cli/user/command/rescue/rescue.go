@@ -220,7 +220,7 @@ func commitRescuedFiles(
 	// Git lists a nested repository as a directory.
 	paths := slices.DeleteFunc(sliceutil.MapSlice(changes, guard.GetChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
 	paths = append(paths, ignoredPaths...)
-	if inventory, err = snapshot.ReadInventory(ctx, repo, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
+	if inventory, err = snapshot.ReadInventory(ctx, repo, sliceutil.ListDistinct(paths), true); err != nil {
 		return inventory, saved, err
 	}
 	if saved, err = snapshot.CommitInventory(ctx, repo, inventory, rescueSubject+"\n"); err == nil {

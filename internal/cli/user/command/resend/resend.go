@@ -15,7 +15,6 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfscache"
@@ -29,6 +28,7 @@ import (
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/oid"
 )
@@ -252,7 +252,7 @@ func (s *sender) listAbsentContents(ctx context.Context, commit oid.ID) ([]strin
 			absent, err = lfscache.New(s.repo, s.server).SelectLostVersions(ctx, files, true)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(sliceutil.MapSlice(absent, func(file trees.File) string { return file.Path })))), err
+	return sliceutil.ListDistinct(snapshot.ListFilePaths(absent)), err
 }
 
 // pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.

@@ -17,6 +17,7 @@ import (
 
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // MissingError reports an object that the clone does not have.
@@ -201,10 +202,7 @@ func (db *DB) Prefetch(ids []oid.ID) error {
 
 // FindPresent returns the set of those of ids that the clone has. It never fetches.
 func (db *DB) FindPresent(ids []oid.ID) map[oid.ID]bool {
-	isPresent := make(map[oid.ID]bool, len(ids))
-	for _, id := range ids {
-		isPresent[id] = true
-	}
+	isPresent := sets.FromSlice(ids)
 	for _, id := range db.ListMissing(ids) {
 		delete(isPresent, id)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -81,11 +82,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]Ref, error) {
 // ListIDs returns the objects of the refs that List returns.
 func (s *Store) ListIDs(ctx context.Context, prefix string) ([]oid.ID, error) {
 	refs, err := s.List(ctx, prefix)
-	ids := make([]oid.ID, len(refs))
-	for index, ref := range refs {
-		ids[index] = ref.ID
-	}
-	return ids, err
+	return sliceutil.MapSlice(refs, func(ref Ref) oid.ID { return ref.ID }), err
 }
 
 // IsValidName applies those rules of git-check-ref-format(1) that keep name from naming another file or a revision.

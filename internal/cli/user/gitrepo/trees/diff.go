@@ -3,6 +3,7 @@ package trees
 import (
 	"cmp"
 
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -29,11 +30,7 @@ func (s *Store) Diff(from, to oid.ID) ([]Difference, error) {
 // ListDifferentPaths returns the paths of Diff.
 func (s *Store) ListDifferentPaths(from, to oid.ID) ([]string, error) {
 	differences, err := s.Diff(from, to)
-	paths := make([]string, len(differences))
-	for index, difference := range differences {
-		paths[index] = difference.New.Path
-	}
-	return paths, err
+	return ListPaths(differences), err
 }
 
 // resolveRoot returns the root tree of id if that is a commit, and otherwise id.
@@ -72,4 +69,14 @@ func (s *Store) diffTrees(directory string, oldID, newID oid.ID, differences *[]
 		}
 		return nil
 	})
+}
+
+// ListPaths returns the path of each of differences.
+func ListPaths(differences []Difference) []string {
+	return sliceutil.MapSlice(differences, func(difference Difference) string { return difference.New.Path })
+}
+
+// ListNewFiles returns the new side of each of differences.
+func ListNewFiles(differences []Difference) []File {
+	return sliceutil.MapSlice(differences, func(difference Difference) File { return difference.New })
 }

@@ -124,7 +124,7 @@ func (p Plan) refuseUndecidedFiles(request Request) *api.Refusal {
 	}
 	referrers := sliceutil.MapSlice(p.UndecidedFiles, func(file RelatedFile) string { return file.Referrer.Link.Path })
 	lines := advice.Message{
-		"Causal cannot tell which files the latest version of " + refusal.DescribePaths(slices.Compact(slices.Sorted(slices.Values(referrers)))) +
+		"Causal cannot tell which files the latest version of " + refusal.DescribePaths(sliceutil.ListDistinct(referrers)) +
 			" needs. Nothing was taken or locked.",
 		explain.DescribeLink(&p.UndecidedFiles[0].Referrer.Link),
 		"Its branch has added these files, or changed them in the same commits:",

@@ -1,2 +1,0 @@
-// Package sets has the generic sets and predicates of the chain rule.
-package sets

@@ -1,0 +1,2 @@
+// Package sets has the generic sets and predicates.
+package sets
