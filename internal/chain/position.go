@@ -362,3 +362,17 @@ func (c *FileChain) AddAnchor(index int, commit oid.ID) {
 	}
 	c.NewAnchors[index] = append(c.NewAnchors[index], commit)
 }
+
+// IsHeadInAll reports whether each of commits contains the head of fileChain.
+func (r *Rules) IsHeadInAll(fileChain *FileChain, commits ...oid.ID) (bool, error) {
+	for _, commit := range commits {
+		at, err := r.ReadSnapshot(commit, fileChain.File.Key)
+		if err != nil {
+			return false, err
+		}
+		if containsHead, err := fileChain.ContainsHead(at); err != nil || !containsHead {
+			return false, err
+		}
+	}
+	return true, nil
+}

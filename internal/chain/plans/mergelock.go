@@ -7,7 +7,6 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/sets"
 )
 
 // planLock names a branch for the request if the user's own lacks the head, since only such a branch gets a lock.
@@ -19,7 +18,7 @@ func (p *mergePlanner) planLock(file *mergedFile, cause chain.Cause) (PlannedLoc
 		return lock, err
 	}
 	commits := []oid.ID{p.query.LockBase, cmp.Or(lockBranch.Tip, p.query.LockBase)}
-	isLockable, err := p.isHeadInAll(file.stored, commits...)
+	isLockable, err := p.IsHeadInAll(file.stored, commits...)
 	for _, name := range []string{p.query.SourceBranch, p.scope.Trunk, file.stored.Record.Head.Branch} {
 		if err != nil || isLockable {
 			break
@@ -27,7 +26,7 @@ func (p *mergePlanner) planLock(file *mergedFile, cause chain.Cause) (PlannedLoc
 		var branch chain.Branch
 		branch, _, err = p.Ledger.GetBranch(name)
 		if err == nil && branch.Scope == p.scope.Name && !branch.Tip.IsZero() {
-			if isLockable, err = p.isHeadInAll(file.stored, branch.Tip); isLockable {
+			if isLockable, err = p.IsHeadInAll(file.stored, branch.Tip); isLockable {
 				lock.Branch, lock.Tip, commits = name, branch.Tip, []oid.ID{branch.Tip}
 			}
 		}
@@ -46,7 +45,7 @@ func (p *mergePlanner) listMergedHeads(key filekey.Key, commits []oid.ID) (revis
 		if member == nil || member.isMergeable || memberKey == key {
 			continue
 		}
-		isContained, err := p.isHeadInAll(member.stored, commits...)
+		isContained, err := p.IsHeadInAll(member.stored, commits...)
 		if err != nil {
 			return nil, err
 		}
@@ -57,16 +56,4 @@ func (p *mergePlanner) listMergedHeads(key filekey.Key, commits []oid.ID) (revis
 		}
 	}
 	return revisions, nil
-}
-
-func (p *mergePlanner) isHeadInAll(fileChain *chain.FileChain, commits ...oid.ID) (bool, error) {
-	lacksHead, err := sets.ContainsMatch(commits, func(commit oid.ID) (bool, error) {
-		at, err := p.ReadSnapshot(commit, fileChain.File.Key)
-		if err != nil {
-			return false, err
-		}
-		containsHead, err := fileChain.ContainsHead(at)
-		return !containsHead, err
-	})
-	return !lacksHead, err
 }

@@ -89,13 +89,5 @@ func (e *Evaluation) isForkedAtHead(scope chain.Scope, fileChain *chain.FileChai
 	if err != nil {
 		return false, err
 	}
-	isAnyBehind, err := sets.ContainsMatch(source.ForkPoints, func(forkPoint oid.ID) (bool, error) {
-		at, err := e.ReadSnapshot(forkPoint, fileChain.File.Key)
-		if err != nil {
-			return false, err
-		}
-		containsHead, err := fileChain.ContainsHead(at)
-		return !containsHead, err
-	})
-	return !isAnyBehind, err
+	return e.IsHeadInAll(fileChain, source.ForkPoints...)
 }

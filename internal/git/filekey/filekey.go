@@ -6,6 +6,7 @@
 package filekey
 
 import (
+	"bytes"
 	"fmt"
 	"path"
 	"strings"
@@ -46,6 +47,18 @@ func FromPath(cleanPath string) Key {
 	}
 	// Folding can denormalize a string, so normalization runs on both sides of it.
 	return Key(norm.NFC.String(cases.Fold().String(norm.NFD.String(slashed))))
+}
+
+// AppendKey appends FromPath of name to key, without allocating if name is ASCII.
+func AppendKey(key, name []byte) []byte {
+	if !IsASCII(name) || bytes.IndexByte(name, '\\') >= 0 {
+		return append(key, FromPath(string(name))...)
+	}
+	key = append(key, name...)
+	for index := len(key) - len(name); index < len(key); index++ {
+		key[index] = LowerASCII(key[index])
+	}
+	return key
 }
 
 // IsASCII reports whether text has only 7-bit bytes.

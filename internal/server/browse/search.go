@@ -118,7 +118,7 @@ func (s *treeSearch) searchTree(id oid.ID, prefix string, heldBytes int64) error
 				return nil
 			}
 		}
-		key = appendKey(key[:prefixLength], entry.Name)
+		key = filekey.AppendKey(key[:prefixLength], entry.Name)
 		isMatch := !isDirectory && !slices.ContainsFunc(s.query.Words, func(word string) bool { return !bytes.Contains(key, []byte(word)) })
 		if isMatch && len(s.result.Entries) == s.query.Limit || s.isPastDeadline(isDirectory) {
 			s.result.Cursor = formatEntryPath(prefix, entry)
@@ -141,17 +141,6 @@ func formatEntryPath(prefix string, entry object.TreeEntry) string {
 		return prefix + string(entry.Name) + "/"
 	}
 	return prefix + string(entry.Name)
-}
-
-// appendKey appends filekey.FromPath of name to key.
-func appendKey(key, name []byte) []byte {
-	if !filekey.IsASCII(name) || bytes.IndexByte(name, '\\') >= 0 {
-		return append(key, filekey.FromPath(string(name))...)
-	}
-	for _, character := range name {
-		key = append(key, filekey.LowerASCII(character))
-	}
-	return key
 }
 
 // isPastDeadline reads the clock before each directory, and seldom before a file.

@@ -26,7 +26,7 @@ func (p *Attempt) RefuseCopiedOriginals(objects *evaluation.History, newCommits 
 	}
 	var isNew map[oid.ID]bool
 	if len(p.Commands) > 1 {
-		isNew = collectCommitSet(newCommits)
+		isNew = sets.FromSlice(newCommits)
 	}
 	for _, command := range p.Commands {
 		if command.New.IsZero() || !refname.IsBranch(command.Ref) {
@@ -83,7 +83,7 @@ func planCopyRepair(objects *evaluation.History, command gitproto.Command, newCo
 	if !base.IsZero() {
 		repair.Branch = state.GetBranchName(command.Ref)
 	}
-	isNew := collectCommitSet(newCommits)
+	isNew := sets.FromSlice(newCommits)
 	var accepted []oid.ID
 	commits, err := objects.Git.ListCommits(objects.Context, []oid.ID{command.New}, func(commit oid.ID) (bool, error) {
 		if !base.IsZero() {
@@ -130,11 +130,6 @@ func findFastForwardBase(objects *evaluation.History, command gitproto.Command) 
 		return oid.Zero, err
 	}
 	return command.Old, nil
-}
-
-func collectCommitSet(commits []oid.ID) map[oid.ID]bool {
-	isMember := sets.FromSlice(commits)
-	return isMember
 }
 
 // selectCommitsOf returns those of newCommits that tip has, so that a push of many branches is not checked for each

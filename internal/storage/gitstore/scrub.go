@@ -14,9 +14,8 @@ import (
 
 // ScrubReport is the result of Scrub.
 type ScrubReport struct {
-	// PackCount and ObjectCount describe what was verified.
-	PackCount   int
-	ObjectCount int
+	// PackCount is the number of packs that were verified.
+	PackCount int
 	// CorruptPacks are the file names of the packs that failed verification.
 	CorruptPacks []string
 	// DroppedObjectCount is the number of objects that are no longer readable.
@@ -65,7 +64,6 @@ func (r *Repository) ScrubToDepth(ctx context.Context, depth ScrubDepth) (report
 	intactCount := len(packs)
 	for index, stored := range packs {
 		report.PackCount++
-		report.ObjectCount += stored.GetObjectCount()
 		_, err := r.openVerifiedPack(ctx, stored.pathStem, depth)
 		var pathError *os.PathError
 		switch {

@@ -7,6 +7,7 @@ package atomicfile
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -64,4 +65,23 @@ func WriteFile(path string, content []byte, mode fs.FileMode) (err error) {
 		return err
 	}
 	return Rename(temporaryPath, path)
+}
+
+// WriteJSON is WriteFile for the JSON encoding of record.
+func WriteJSON(path string, record any) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, encoded, 0o666)
+}
+
+// RemoveExpired deletes the files of directory that are older than lifetime. It ignores errors, since the next call tries again.
+func RemoveExpired(directory string, lifetime time.Duration) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > lifetime {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
 }

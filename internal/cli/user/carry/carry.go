@@ -159,21 +159,10 @@ func (s Store) writeRecord(files []File) (recordID string, err error) {
 	if err := atomicfile.CreateDirectory(s.getDirectory()); err != nil {
 		return "", err
 	}
-	s.deleteExpiredRecords()
+	atomicfile.RemoveExpired(s.getDirectory(), recordRetention)
 	hash := sha256.Sum256(encoded)
 	recordID = hex.EncodeToString(hash[:recordIDSize])
 	return recordID, atomicfile.WriteFile(filepath.Join(s.getDirectory(), recordID), encoded, 0o666)
-}
-
-// deleteExpiredRecords ignores errors, since the next call tries again.
-func (s Store) deleteExpiredRecords() {
-	entries, _ := os.ReadDir(s.getDirectory())
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err == nil && time.Since(info.ModTime()) > recordRetention {
-			_ = os.Remove(filepath.Join(s.getDirectory(), entry.Name()))
-		}
-	}
 }
 
 // readRecord returns nil for a record that another clone wrote.

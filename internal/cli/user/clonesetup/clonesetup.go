@@ -27,6 +27,7 @@ import (
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/workspace"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 )
 
@@ -270,12 +271,8 @@ func FindProgram() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if linked, err := exec.LookPath("git-causal"); err == nil && filepath.IsAbs(linked) {
-		linkedInfo, linkedError := os.Stat(linked)
-		programInfo, programError := os.Stat(program)
-		if linkedError == nil && programError == nil && os.SameFile(linkedInfo, programInfo) {
-			program = linked
-		}
+	if linked, err := exec.LookPath("git-causal"); err == nil && filepath.IsAbs(linked) && worktree.IsSameFile(linked, program) {
+		program = linked
 	}
 	return shellescape.Quote(filepath.ToSlash(program)), nil
 }

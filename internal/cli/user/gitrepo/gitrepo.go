@@ -64,6 +64,7 @@ type Repository struct {
 	// Progress receives the progress meters of transfers and checkouts, if set.
 	Progress io.Writer
 
+	// GitDirectory is the Git directory of this worktree alone.
 	GitDirectory string
 	// Prefix is the starting directory relative to Root: empty or ending in "/".
 	Prefix string
@@ -192,9 +193,6 @@ func (repo *Repository) selectRemote() string {
 	}
 	return "origin"
 }
-
-// GetGitDirectory returns the Git directory of this worktree alone.
-func (repo *Repository) GetGitDirectory() string { return repo.GitDirectory }
 
 // GetAbsolutePath converts a path in the repository to one on disk.
 func (repo *Repository) GetAbsolutePath(path string) string {

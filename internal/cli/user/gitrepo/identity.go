@@ -145,7 +145,7 @@ func recordIdentity(current identityRecord) (string, error) {
 	}
 	records = slices.DeleteFunc(records, func(record identityRecord) bool { return record.FileID == current.FileID })
 	content := identityFile{identityRecord: current, Earlier: records[:min(len(records), maxIdentityRecords-1)]}
-	return current.ID, writeIdentity(filepath.Join(current.GitDirectory, identityFileName), content)
+	return current.ID, atomicfile.WriteJSON(filepath.Join(current.GitDirectory, identityFileName), content)
 }
 
 // isSameInode reports the stored directory, under any path and host name.
@@ -186,13 +186,4 @@ func readIdentityRecords(gitDirectory string) ([]identityRecord, error) {
 		random, idError := hex.DecodeString(record.ID)
 		return idError != nil || len(random) != identitySize
 	}), nil
-}
-
-// writeIdentity replaces path atomically. The caller holds its file lock.
-func writeIdentity(path string, content identityFile) error {
-	encoded, err := json.Marshal(content)
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(path, append(encoded, '\n'), 0o666)
 }

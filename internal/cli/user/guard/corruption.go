@@ -48,7 +48,7 @@ func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options co
 	for _, change := range changes {
 		isUnstaged[change.Path] = change.IsUnstaged
 	}
-	paths, err = snapshot.ListConvertedFiles(ctx, repo, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
+	paths, err = snapshot.ListConvertedFiles(repo, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -63,7 +63,7 @@ func RefuseOversizedFiles(ctx context.Context, repo *gitrepo.Repository, options
 		return err
 	}
 	lines := sliceutil.MapSlice(paths, func(filePath string) string {
-		return refusal.FormatAttributesAdvice(refusal.GetOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)+" filter=lfs diff=lfs merge=lfs -text")
+		return refusal.FormatAttributesAdvice(refusal.GetOwnAttributesPath(filePath), lfsfiles.FormatAttributesPattern(filePath)+" "+lfsfiles.LFSAttributes)
 	})
 	attributesPaths := sliceutil.ListDistinct(sliceutil.MapSlice(paths, refusal.GetOwnAttributesPath))
 	return advice.Refuse(refusal.CodeLocalEdits,

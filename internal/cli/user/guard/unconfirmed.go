@@ -18,7 +18,7 @@ import (
 func FindUnconfirmedCommit(ctx context.Context, repo *gitrepo.Repository, store *localstate.Store, branch string, committedTip oid.ID) (oid.ID, error) {
 	record, recordError := store.ReadPushRecord()
 	keptRefs, keptError := history.ListKeptRefs(ctx, repo.Git)
-	ownEmail, emailError := history.GetCommitterEmail(ctx, repo)
+	ownEmail, emailError := repo.GetCommitWriter().GetCommitterEmail(ctx)
 	otherTips, tipsError := repo.ListTrackingTips(ctx)
 	if err := cmp.Or(recordError, keptError, emailError, tipsError); err != nil {
 		return oid.Zero, err

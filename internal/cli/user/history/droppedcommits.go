@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"math"
 	"regexp"
 	"slices"
 
@@ -89,7 +88,7 @@ func isRepublished(ctx context.Context, repo *gitrepo.Repository, originalTip, r
 	if isRewound, err := repo.Ancestry.IsAncestor(rewrittenTip, originalTip); err != nil || isRewound {
 		return false, err
 	}
-	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch, math.MaxInt32)
+	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch)
 	if err != nil {
 		return false, err
 	}

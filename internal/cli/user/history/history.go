@@ -118,10 +118,6 @@ func collectPaths(ctx context.Context, commits []oid.ID, listPaths func(commit o
 
 // HadContent reports whether a commit in base..tip gave path that content.
 func HadContent(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, content oid.ID) (bool, error) {
-	return hadVersion(ctx, repo, base, tip, path, func(version trees.File) bool { return version.ID == content })
-}
-
-func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, path string, isMatch func(trees.File) bool) (bool, error) {
 	if base == tip || base.IsZero() {
 		return false, nil
 	}
@@ -141,7 +137,7 @@ func hadVersion(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID,
 		if err != nil {
 			return false, err
 		}
-		if isMatch(versions[0]) && slices.ContainsFunc(versions[1:], func(version trees.File) bool { return version != versions[0] }) {
+		if versions[0].ID == content && slices.ContainsFunc(versions[1:], func(version trees.File) bool { return version != versions[0] }) {
 			return true, nil
 		}
 	}

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -103,17 +102,9 @@ func ListFollowers(ctx context.Context, repo *gitrepo.Repository) (map[string][]
 	return followers, err
 }
 
-// ListEarlierTips returns up to maxCount commits from the reflog of a remote-tracking ref, newest first.
-func ListEarlierTips(ctx context.Context, repo *gitrepo.Repository, branch string, maxCount int) ([]oid.ID, error) {
-	return gitrepo.ReadIDs(
-		ctx,
-		repo.Git,
-		"rev-list",
-		"--walk-reflogs",
-		"--max-count="+strconv.Itoa(maxCount),
-		repo.GetTrackingRef(branch),
-		"--",
-	)
+// ListEarlierTips returns the commits in the reflog of a remote-tracking ref, newest first.
+func ListEarlierTips(ctx context.Context, repo *gitrepo.Repository, branch string) ([]oid.ID, error) {
+	return gitrepo.ReadIDs(ctx, repo.Git, "rev-list", "--walk-reflogs", repo.GetTrackingRef(branch), "--")
 }
 
 // ClearTrackingReflogs empties the reflogs of remote-tracking refs. "git pull --rebase"

@@ -2,8 +2,6 @@ package history
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -15,12 +13,11 @@ import (
 // ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
 // once had, and that neither it nor that of one of trunks has now. tip is the current value of that ref.
 func ListRemovedCommits(ctx context.Context, repo *gitrepo.Repository, commit, tip oid.ID, trunks ...string) ([]oid.ID, error) {
-	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch, math.MaxInt32)
+	earlierTips, err := ListEarlierTips(ctx, repo, repo.Branch)
 	if err != nil {
 		return nil, err
 	}
-	// A clone writes no entry, so its tip is only the old value of the first. Git fails if that entry created the ref.
-	clonedTip, _ := repo.ResolveCommit(ctx, fmt.Sprintf("%s@{%d}", repo.GetTrackingRef(repo.Branch), len(earlierTips)))
+	clonedTip := FindInitialTip(ctx, repo, repo.Branch, len(earlierTips))
 	newCommits, err := repo.Ancestry.ListCommits([]oid.ID{commit}, slices.DeleteFunc(append(earlierTips, clonedTip, tip), oid.ID.IsZero))
 	if err != nil {
 		return nil, err

@@ -55,11 +55,6 @@ func SummarizeCommits(ctx context.Context, repo *gitrepo.Repository, tips, exclu
 	return summaries, nil
 }
 
-// GetCommitterEmail returns the address that this clone's commits get.
-func GetCommitterEmail(ctx context.Context, repo *gitrepo.Repository) (string, error) {
-	return repo.GetCommitWriter().GetCommitterEmail(ctx)
-}
-
 // DiffWithParent returns the differences between commit and its first parent.
 func DiffWithParent(repo *gitrepo.Repository, commit oid.ID) ([]trees.Difference, error) {
 	parsed, err := repo.Objects.ReadCommit(commit)

@@ -74,7 +74,7 @@ func listPossiblyFetched(ctx context.Context, repo *gitrepo.Repository, tips []o
 			return nil, err
 		}
 		if carry.IsCarryCommit(commit) {
-			ownEmail, err := history.GetCommitterEmail(ctx, repo)
+			ownEmail, err := repo.GetCommitWriter().GetCommitterEmail(ctx)
 			if err != nil {
 				return nil, err
 			}

@@ -86,11 +86,5 @@ func consumeVerification(file *os.File) bool {
 // RemoveExpiredDownloads deletes the incomplete downloads that nothing has resumed for incompleteLifetime.
 // Whatever it cannot delete stays for the next call.
 func (s Store) RemoveExpiredDownloads() {
-	directory := filepath.Join(s.Directory, incompleteDirectoryName)
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > incompleteLifetime {
-			_ = os.Remove(filepath.Join(directory, entry.Name()))
-		}
-	}
+	atomicfile.RemoveExpired(filepath.Join(s.Directory, incompleteDirectoryName), incompleteLifetime)
 }

@@ -14,8 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/gitcli"
@@ -41,7 +39,7 @@ func New(commonDirectory, storageSetting string) Store {
 // HasExtensions reports whether config registers a Git LFS extension. Only the clean filter of Git LFS
 // runs those, so AddFile and HashFile would then compute another pointer than "git add".
 func HasExtensions(config gitcli.Config) bool {
-	return slices.ContainsFunc(config, func(setting gitcli.Setting) bool { return strings.HasPrefix(setting.Key, "lfs.extension.") })
+	return config.HasSection("lfs.extension")
 }
 
 // GetPath returns the name of the file that holds pointer's object.

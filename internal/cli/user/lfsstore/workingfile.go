@@ -30,8 +30,6 @@ type CleanedFile struct {
 	Pointer lfspointer.Pointer
 	// IsPlaceholder reports a file that is itself a pointer. It is its own blob, and the store may lack its object.
 	IsPlaceholder bool
-	// Info is the file's stat data from before the read, which was unchanged after it.
-	Info fs.FileInfo
 }
 
 // HashFile returns what the clean filter makes of the regular file at path, and stores nothing.
@@ -97,7 +95,7 @@ func cleanFile(path string, hash func(file *os.File, size int64) (lfspointer.Poi
 		return CleanedFile{}, err
 	}
 	defer file.Close()
-	cleaned := CleanedFile{Info: info}
+	var cleaned CleanedFile
 	if info.Size() < lfspointer.MaxSize {
 		if cleaned.Blob, err = io.ReadAll(io.NewSectionReader(file, 0, info.Size())); err != nil {
 			return CleanedFile{}, err

@@ -79,11 +79,3 @@ func readRecord(path string, record any, version *int) error {
 	}
 	return nil
 }
-
-func writeRecord(path string, record any) error {
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(path, encoded, 0o666)
-}

@@ -2,8 +2,6 @@ package localstate
 
 import (
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -41,18 +39,10 @@ func ReadPrivateBranch(repo *gitrepo.Repository) PrivateBranch {
 
 // WritePrivateBranch records a private branch that the server has accepted.
 func WritePrivateBranch(repo *gitrepo.Repository, branch PrivateBranch) error {
-	encoded, err := json.Marshal(branch)
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(getPrivateBranchPath(repo), encoded, 0o666)
+	return atomicfile.WriteJSON(getPrivateBranchPath(repo), branch)
 }
 
 // ForgetPrivateBranch deletes the record, if there is one.
 func ForgetPrivateBranch(repo *gitrepo.Repository) error {
-	err := os.Remove(getPrivateBranchPath(repo))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return gitrepo.IgnoreAbsence(os.Remove(getPrivateBranchPath(repo)))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -153,6 +154,6 @@ func (s *Store) UpdatePushRecord(modify func(*PushRecord)) error {
 		record.Retracts = slices.DeleteFunc(record.Retracts, func(retract Retract) bool {
 			return !retract.IsLost && time.Since(retract.Time) > recordRetention
 		})
-		return writeRecord(s.getPushRecordPath(), record)
+		return atomicfile.WriteJSON(s.getPushRecordPath(), record)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -55,6 +56,6 @@ func (s *Store) updateSentCommits(branch string, modify func([]oid.ID) []oid.ID)
 			return err
 		}
 		record.Branches[branch] = modify(record.Branches[branch])
-		return writeRecord(s.getSentCommitsPath(), record)
+		return atomicfile.WriteJSON(s.getSentCommitsPath(), record)
 	})
 }

@@ -27,7 +27,7 @@ type mergeLocks struct {
 
 // GetMergeLocksPath returns the file that lists the locks of an unfinished merge.
 func GetMergeLocksPath(repo *gitrepo.Repository) string {
-	return filepath.Join(repo.GetGitDirectory(), mergeLocksName)
+	return filepath.Join(repo.GitDirectory, mergeLocksName)
 }
 
 // RecordMergeLocks follows the start of a merge that has conflicts. heldBefore is localstate.Ledger.Held from before it took locks.
@@ -38,11 +38,7 @@ func RecordMergeLocks(repo *gitrepo.Repository, locks []api.Lock, heldBefore map
 			record.LockIDs = append(record.LockIDs, lock.ID)
 		}
 	}
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(GetMergeLocksPath(repo), encoded, 0o666)
+	return atomicfile.WriteJSON(GetMergeLocksPath(repo), record)
 }
 
 // ReadMergeLocks returns the locks that RecordMergeLocks has stored for the merge in progress, and that are still held.

@@ -186,7 +186,7 @@ func (c *refCheck) writeKeptRefs(ctx context.Context, candidates []history.KeptR
 	for _, old := range c.kept {
 		commitsByRef[old.GetName()] = oid.Zero
 	}
-	ownEmail, err := history.GetCommitterEmail(ctx, c.repo)
+	ownEmail, err := c.repo.GetCommitWriter().GetCommitterEmail(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/refusal"
 )
 
@@ -85,12 +86,7 @@ func storeArguments(quotedArguments string) (id string, err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
-	entries, _ := os.ReadDir(directory) // A later call deletes them.
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > storedArgumentsLifetime {
-			_ = os.Remove(filepath.Join(directory, entry.Name()))
-		}
-	}
+	atomicfile.RemoveExpired(directory, storedArgumentsLifetime)
 	id = hashArguments(quotedArguments)
 	return id, os.WriteFile(filepath.Join(directory, id), []byte(quotedArguments), 0o600)
 }

@@ -75,7 +75,7 @@ func findFileCorruption(absolutePath string, attributes conversion.Attributes) (
 
 // ListConvertedFiles returns the binary working files among paths whose staged version has other line ends.
 // An attribute that has since been corrected leaves such a version, and Git takes the file for unchanged.
-func ListConvertedFiles(_ context.Context, repo *gitrepo.Repository, paths []string) ([]string, error) {
+func ListConvertedFiles(repo *gitrepo.Repository, paths []string) ([]string, error) {
 	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !IsBinaryOnDisk(repo, path) })
 	if len(paths) == 0 {
 		return nil, nil

@@ -80,26 +80,16 @@ func toChange(d trees.Difference) chain.Change {
 // ListMovedPaths returns the paths from which commit moved the asset at path or, with isForward, to which it moved
 // the asset that was there.
 func ListMovedPaths(ctx context.Context, repo *gitrepo.Repository, commit oid.ID, path string, isForward bool) ([]string, error) {
-	key := filekey.FromPath(path)
-	paths, err := mapMovedPaths(ctx, repo, commit, isForward, func(other filekey.Key) bool { return other == key })
-	return paths[key], err
-}
-
-// mapMovedPaths is ListMovedPaths for each selected file.
-func mapMovedPaths(
-	ctx context.Context, repo *gitrepo.Repository, commit oid.ID, isForward bool, isSelected func(filekey.Key) bool,
-) (map[filekey.Key][]string, error) {
 	differences, err := history.DiffWithParent(repo, commit)
 	if err != nil {
 		return nil, err
 	}
-	paths := map[filekey.Key][]string{}
-	changes := sliceutil.MapSlice(differences, toChange)
+	var paths []string
+	key, changes := filekey.FromPath(path), sliceutil.MapSlice(differences, toChange)
 	detectedMoves, err := moves.DetectMoves(changes, nil, localEvidence{ctx: ctx, repo: repo})
 	for _, move := range detectedMoves {
 		for _, member := range move {
-			key := filekey.FromPath(changes[member.Index].Path)
-			if !isSelected(key) || paths[key] != nil {
+			if filekey.FromPath(changes[member.Index].Path) != key || paths != nil {
 				continue
 			}
 			for _, other := range move {
@@ -108,7 +98,7 @@ func mapMovedPaths(
 					source, destination = destination, source
 				}
 				if source.IsSource() && source.OldAsset == destination.NewAsset {
-					paths[key] = append(paths[key], changes[other.Index].Path)
+					paths = append(paths, changes[other.Index].Path)
 				}
 			}
 		}

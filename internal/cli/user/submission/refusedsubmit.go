@@ -11,7 +11,7 @@ import (
 
 // getKeepLocksPath returns the file that names the branch of the last submit, if that had KeepLocks and failed.
 func getKeepLocksPath(repo *gitrepo.Repository) string {
-	return filepath.Join(repo.GetGitDirectory(), "causal-keep-locks")
+	return filepath.Join(repo.GitDirectory, "causal-keep-locks")
 }
 
 // RecordSubmitOutcome stores what ReadRefusedSubmit returns. That only changes advice, so it ignores a failed write.

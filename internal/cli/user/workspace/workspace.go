@@ -51,7 +51,7 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	if err != nil {
 		return nil, err
 	}
-	credentials, base, err := FindCredentialsAndBase(ctx, repo, origin, given, true)
+	credentials, base, err := FindCredentialsAndBase(ctx, repo, origin, given)
 	if err != nil {
 		return nil, ExplainMissingCredentials(err)
 	}
@@ -92,12 +92,13 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 }
 
 // FindCredentialsAndBase overlaps the two lookups, since a credential helper and a walk of the history can both be slow.
+// It may prompt for the credentials.
 func FindCredentialsAndBase(
-	ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, given remote.Credentials, canPrompt bool,
+	ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, given remote.Credentials,
 ) (credentials remote.Credentials, base oid.ID, err error) {
 	var lookups errgroup.Group
 	lookups.Go(func() (err error) { base, err = history.FindBaseRevision(ctx, repo); return err })
-	credentials, err = origin.FindCredentials(ctx, given, canPrompt)
+	credentials, err = origin.FindCredentials(ctx, given, true)
 	err = cmp.Or(lookups.Wait(), err)
 	return credentials, base, err
 }

@@ -89,21 +89,9 @@ func (x *index) getBucket(hash uint32) uint32 {
 	return uint32(uint64(hash) * uint64(x.bucketCount) >> 32)
 }
 
-// appendKey appends the key of name, without allocating if name is ASCII.
-func appendKey(key, name []byte) []byte {
-	if !filekey.IsASCII(name) || bytes.IndexByte(name, '\\') >= 0 {
-		return append(key, filekey.FromPath(string(name))...)
-	}
-	key = append(key, name...)
-	for index := len(key) - len(name); index < len(key); index++ {
-		key[index] = filekey.LowerASCII(key[index])
-	}
-	return key
-}
-
 func hashName(name []byte) (hash uint32, isCompound bool) {
 	var buffer [maxStackNameLength]byte
-	component, _, isCompound := bytes.Cut(appendKey(buffer[:0], name), []byte{'/'})
+	component, _, isCompound := bytes.Cut(filekey.AppendKey(buffer[:0], name), []byte{'/'})
 	return uint32(maphash.Bytes(hashSeed, component)), isCompound
 }
 
@@ -130,7 +118,7 @@ func (x *index) appendMatches(matches []Match, key filekey.Key, hiddenOffsets []
 			continue
 		}
 		entry, _, _ := object.ParseTreeEntry(x.data[offset:]) // newIndex has parsed it.
-		nameKey := appendKey(buffer[:0], entry.Name)
+		nameKey := filekey.AppendKey(buffer[:0], entry.Name)
 		if len(nameKey) > len(key) || string(key[:len(nameKey)]) != string(nameKey) {
 			continue
 		}

@@ -61,7 +61,7 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 func getCredentialReply(
 	ctx context.Context, repo *gitrepo.Repository, origin *remote.Remote, user string,
 ) (string, error) {
-	credentials, base, err := workspace.FindCredentialsAndBase(ctx, repo, origin, remote.Credentials{User: user}, true)
+	credentials, base, err := workspace.FindCredentialsAndBase(ctx, repo, origin, remote.Credentials{User: user})
 	if errors.Is(err, remote.ErrNoCredentials) {
 		return "", nil
 	}

@@ -27,10 +27,9 @@ import (
 
 // lister lists and watches locks.
 type lister struct {
-	repo     *gitrepo.Repository
-	server   *connection.Connection
-	store    *localstate.Store
-	reporter notice.Reporter
+	repo   *gitrepo.Repository
+	server *connection.Connection
+	store  *localstate.Store
 
 	checker    *filestate.Checker
 	reconciler *lockledger.Reconciler
@@ -38,7 +37,7 @@ type lister struct {
 
 func newLister(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *lister {
 	return &lister{
-		repo: repo, server: server, store: store, reporter: reporter,
+		repo: repo, server: server, store: store,
 		checker:    filestate.NewChecker(repo, server, store, reporter),
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 	}
