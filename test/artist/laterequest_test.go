@@ -23,7 +23,9 @@ import (
 // startStudioWithFollower returns a studio on its own cluster, its leader and one of its followers.
 func startStudioWithFollower(t *testing.T) (s *studio, leader, follower string) {
 	t.Parallel()
-	s = seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	disks := testcluster.DiskFaults{Directory: t.TempDir()}
+	s = seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true, GetEnvironment: disks.GetEnvironment}))
+	s.disks = disks
 	leader, follower = s.cluster.WaitForLeader("a"), "c"
 	if leader == follower {
 		follower = "b"

@@ -47,6 +47,8 @@ type studio struct {
 	*testcluster.Repository
 	t       *testing.T
 	cluster *testcluster.Cluster
+	// disks is set by startStudioWithFollower.
+	disks testcluster.DiskFaults
 }
 
 // newStudio makes t parallel. If t is a subtest, its parent must call t.Parallel too, or it delays all other tests.

@@ -1,7 +1,6 @@
 package artist_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,17 +12,13 @@ import (
 
 func TestLockOfAFailedRequestStaysOnceItIsShownAndIsThenNamed(t *testing.T) {
 	s, leader, follower := startStudioWithFollower(t)
-	const untold = "New/Untold.umap"
 	carol := s.joinWithClone("carol", leader)
-	s.cutLinksTo(follower)
-	var expectations []func()
+	s.blockLogSyncs(follower)
+	var requests []pendingLock
 	for user, path := range map[string]string{"alice": harbor, "bob": docks, "carol": crate} {
-		expectations = append(expectations, s.startLock(t.Context(), s.NewClient(user, follower), path))
+		requests = append(requests, startLock(t.Context(), s.NewClient(user, follower), path))
 	}
-	for _, expectUnknownOutcome := range expectations {
-		expectUnknownOutcome()
-	}
-	testcluster.WaitUntil(t, "the grants have committed", func() bool { return len(s.listLockedPaths(leader)) == 3 })
+	s.loseReplies(follower, requests...)
 
 	changes, _, err := s.NewClient("alice", leader).GetChanges(t.Context(), client.FeedQuery{})
 	require.NoError(t, err)
@@ -35,13 +30,8 @@ func TestLockOfAFailedRequestStaysOnceItIsShownAndIsThenNamed(t *testing.T) {
 	require.Len(t, event.Records, 3)
 	require.Contains(t, carol.runCausal("lock", "New/Other.umap"), "You also hold "+crate)
 
-	s.cluster.Heal()
-	s.cluster.WaitForReplicas(follower)
-	// A later withdrawal at the follower shows that it has dealt with the grants above.
-	s.cutLinksTo(follower)
-	s.startLock(t.Context(), s.NewClient("carol", follower), untold)()
-	s.cluster.Heal()
-	s.waitUntilUnlocked(leader, untold)
+	s.clearFaults()
+	s.waitForWithdrawals(follower)
 	require.Subset(t, s.listLockedPaths(leader), []string{harbor, docks, crate})
 }
 
@@ -67,12 +57,12 @@ func TestCutOffReplicaOmitsALockThatMayStillBeWithdrawn(t *testing.T) {
 
 func TestStaleChangesShowNoLockThatIsThenWithdrawn(t *testing.T) {
 	s, leader, _ := startStudioWithFollower(t)
-	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
+	followers := s.listOtherReplicas(leader)
 	requested, observer := followers[0], followers[1]
 	_, lockError := s.NewClient("bob", observer).Lock(t.Context(), api.LockRequest{Paths: []string{docks}})
 	require.NoError(t, lockError)
-	s.cutLinksTo(requested)
-	s.startLock(t.Context(), s.NewClient("alice", requested), harbor)()
+	s.blockLogSyncs(requested)
+	s.loseReplies(requested, startLock(t.Context(), s.NewClient("alice", requested), harbor))
 	testcluster.WaitUntil(t, "the grant has committed", func() bool { return len(s.listLockedPaths(observer)) == 2 })
 	s.cutLinksTo(observer)
 	s.cluster.WaitForQuorumLoss(observer)
@@ -87,7 +77,7 @@ func TestStaleChangesShowNoLockThatIsThenWithdrawn(t *testing.T) {
 	changes, _, err = s.NewClient("bob", observer).GetChanges(t.Context(), client.FeedQuery{Prefix: harbor})
 	require.NoError(t, err)
 	require.Equal(t, harbor, changes.Records[0].Path)
-	s.cluster.Heal()
+	s.clearFaults()
 	s.waitUntilUnlocked(leader, harbor)
 }
 

@@ -18,15 +18,6 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-// cutLinksTo stops what the other replicas send to replicaName. Its proposals still commit.
-func (s *studio) cutLinksTo(replicaName string) {
-	for _, sender := range s.cluster.Replicas {
-		if sender.Name != replicaName {
-			s.cluster.GetLink(sender.Name, replicaName).SetCut(true)
-		}
-	}
-}
-
 // listLockedPaths reads as the admin, which tells no holder of a lock.
 func (s *studio) listLockedPaths(replicaName string) (paths []string) {
 	locks, _, err := s.NewClient("admin", replicaName).ListLocks(s.t.Context(), client.LockFilter{})
@@ -43,16 +34,6 @@ func (s *studio) waitUntilUnlocked(replicaName string, paths ...string) {
 		locked := s.listLockedPaths(replicaName)
 		return !slices.ContainsFunc(paths, func(path string) bool { return slices.Contains(locked, path) })
 	})
-}
-
-// startLock sends one attempt. The function that it returns requires an unknown outcome.
-func (s *studio) startLock(ctx context.Context, user *client.Client, paths ...string) (expectUnknownOutcome func()) {
-	result := make(chan error, 1)
-	go func() {
-		_, err := user.Lock(ctx, api.LockRequest{Paths: paths})
-		result <- err
-	}()
-	return func() { testcluster.RequireCode(s.t, <-result, api.CodeOutcomeUnknown) }
 }
 
 func TestGrantThatALinkDeliversAfterAPartitionTakesNoLock(t *testing.T) {
@@ -83,8 +64,9 @@ func TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits(t *testing.T) {
 	before, _, err := admin.GetChanges(t.Context(), client.FeedQuery{})
 	require.NoError(t, err)
 
+	s.cutLinksFrom(follower)
+	s.expectUnknownOutcomes(startLock(t.Context(), alice, harbor))
 	s.cluster.Partition(follower)
-	s.startLock(t.Context(), alice, harbor)()
 	testcluster.WaitUntil(t, "the leader has committed the fence", func() bool {
 		current, _, err := admin.GetChanges(t.Context(), client.FeedQuery{})
 		return err == nil && current.Cursor != before.Cursor
@@ -101,15 +83,18 @@ func TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits(t *testing.T) {
 
 func TestGrantInTheLogOfACutOffLeaderLeavesNoLock(t *testing.T) {
 	s, leader, _ := startStudioWithFollower(t)
-	alice := s.NewClient("alice", leader)
+	const first, second = "New/First.umap", "New/Second.umap"
+	s.blockLogSyncs(s.listOtherReplicas(leader)...)
+	request := startLock(t.Context(), s.NewClient("alice", leader), first, second)
+	s.waitUntilInLog(leader, request)
 	// No other leader can be elected, so the grant commits after the partition.
 	s.cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.IsCut = true })
-	s.startLock(t.Context(), alice, harbor, docks)()
-	s.cluster.Heal()
+	s.expectUnknownOutcomes(request)
+	s.clearFaults()
 	s.cluster.WaitForReplicas(leader)
 	_, err := s.NewClient("bob", leader).Lock(t.Context(), api.LockRequest{Paths: []string{crate}})
 	require.NoError(t, err)
-	s.waitUntilUnlocked(leader, harbor, docks)
+	s.waitUntilUnlocked(leader, first, second)
 }
 
 func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing.T) {
@@ -123,14 +108,12 @@ func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing
 		require.NoError(t, err)
 	}
 	alice, bob := s.NewClient("alice", follower), s.NewClient("bob", follower)
-	s.cutLinksTo(follower)
-	expectations := []func(){s.startLock(t.Context(), bob, docks), s.startLock(t.Context(), alice, untold, crate)}
+	s.blockLogSyncs(follower)
+	requests := []pendingLock{startLock(t.Context(), bob, docks), startLock(t.Context(), alice, untold, crate)}
 	for _, path := range []string{relocked, replayed, retried, harbor} {
-		expectations = append(expectations, s.startLock(withID(path), alice, path))
+		requests = append(requests, startLock(withID(path), alice, path))
 	}
-	for _, expectUnknownOutcome := range expectations {
-		expectUnknownOutcome()
-	}
+	s.loseReplies(follower, requests...)
 	require.Len(t, s.listLockedPaths(leader), 7)
 
 	lockAtLeader(t.Context(), relocked)
@@ -142,15 +125,11 @@ func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing
 	require.Len(t, listed, 1)
 
 	s.cluster.GetReplica(follower).Kill()
-	s.cluster.Heal()
+	s.clearFaults()
 	s.cluster.Restart(follower)
 	s.waitUntilUnlocked(leader, untold, crate, retried)
 	lockAtLeader(withID(retried), retried)
-	// A later withdrawal at the follower shows that it has dealt with all of the above.
-	s.cutLinksTo(follower)
-	s.startLock(t.Context(), s.NewClient("carol", follower), untold)()
-	s.cluster.Heal()
-	s.waitUntilUnlocked(leader, untold)
+	s.waitForWithdrawals(follower)
 	require.ElementsMatch(t, []string{relocked, replayed, retried, harbor, docks}, s.listLockedPaths(leader))
 }
 
@@ -158,32 +137,14 @@ func TestGrantWhoseClientIsGoneIsWithdrawn(t *testing.T) {
 	s, leader, follower := startStudioWithFollower(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	alice, results := s.NewClient("alice", follower), make(chan error, 1)
-	sendLock := func() {
-		s.cutLinksTo(follower)
-		go func() {
-			_, err := alice.Lock(ctx, api.LockRequest{Paths: []string{harbor}})
-			results <- err
-		}()
-	}
-	sendLock()
-	testcluster.WaitUntil(t, "the grant has committed", func() bool {
-		if len(s.listLockedPaths(leader)) == 1 {
-			return true
-		}
-		// A follower that notices the cut before the request arrives proposes nothing.
-		if len(results) > 0 {
-			testcluster.RequireCode(t, <-results, api.CodeNoQuorum)
-			s.cluster.Heal()
-			s.cluster.WaitForReplicas(follower)
-			sendLock()
-		}
-		return false
-	})
+	s.blockLogSyncs(follower)
+	request := startLock(ctx, s.NewClient("alice", follower), harbor)
+	s.waitUntilCommitted(leader, request)
+	s.cutLinksTo(follower)
 	cancel()
-	testcluster.RequireCode(t, <-results, api.CodeOutcomeUnknown)
+	s.expectUnknownOutcomes(request)
 	s.cluster.WaitForQuorumLoss(follower)
-	s.cluster.Heal()
+	s.clearFaults()
 	s.waitUntilUnlocked(leader, harbor)
 }
 
