@@ -195,6 +195,7 @@ func TestSparseCloneIsSearchedAndExtendedByKeyboardAndNamesStayText(t *testing.T
 	bob.pressKeys("CRATE props")
 	bob.waitForText(selectRow(crate)+":only-child", "Download folder")
 	bob.pressKeys(kb.ArrowDown + kb.Enter)
+	bob.waitForText("#results", "Downloaded Props") // The row changes with the sparse patterns, before the file exists.
 	bob.waitForText(selectRow(crate), "Lock")
 	require.Equal(t, crate+" v0", bob.ReadFile(crate))
 	bob.pressKeys(kb.Enter) // The row has kept the focus.
