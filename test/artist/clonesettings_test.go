@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestSubmitPushesTheCommitThatAPostCommitHookAmended(t *testing.T) {
@@ -17,7 +19,7 @@ func TestSubmitPushesTheCommitThatAPostCommitHookAmended(t *testing.T) {
 	alice := s.joinWithClone("alice", "a")
 	const hook = "#!/bin/sh\ntest -e version.txt && exit\nprintf 2 >version.txt && git add version.txt && git commit --amend --no-edit\n"
 	require.NoError(t, os.Remove(alice.GetPath(".git/hooks/post-commit")))
-	require.NoError(t, os.WriteFile(alice.GetPath(".git/hooks/post-commit"), []byte(hook), 0o777))
+	testcluster.WriteProgram(t, alice.GetPath(".git/hooks/post-commit"), hook)
 	alice.WriteFile(notes, "edited")
 
 	alice.runCausal("submit", "-m", "Edit")

@@ -2,7 +2,6 @@ package artist_test
 
 import (
 	"encoding/base64"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,7 +27,7 @@ func (a artist) withSettings(settings ...string) artist {
 func (a artist) withAskPass(password string) artist {
 	path := filepath.Join(a.Home, "askpass")
 	script := "#!/bin/sh\ncase $1 in Username*) echo bob;; *) echo " + password + ";; esac"
-	require.NoError(a.t, os.WriteFile(path, []byte(script), 0o700))
+	testcluster.WriteProgram(a.t, path, script)
 	return a.withEnvironment("GIT_ASKPASS=" + path)
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func (a artist) listTrackedBranches() []string {
@@ -65,7 +67,7 @@ func TestReplacedPushHookUploadsAndKeepsTheUsersLines(t *testing.T) {
 	hook, err := os.ReadFile(hookPath)
 	require.NoError(t, err)
 	edited := strings.Replace(string(hook), "updates=", "echo ran >hook.log\nupdates=", 1)
-	require.NoError(t, os.WriteFile(hookPath, []byte(edited), 0o777))
+	testcluster.WriteProgram(t, hookPath, edited)
 	alice.runCausal("setup", "--replace-push-hook")
 	alice.WriteFile(notes, "new\n")
 	alice.runCausal("submit", "-m", "Edit")

@@ -29,7 +29,7 @@ exit $status
 func (a artist) withGitWrapper(script string) artist {
 	a.t.Helper()
 	directory := a.t.TempDir()
-	require.NoError(a.t, os.WriteFile(filepath.Join(directory, "git"), []byte(script), 0o700))
+	testcluster.WriteProgram(a.t, filepath.Join(directory, "git"), script)
 	return a.withEnvironment("PATH="+directory+string(os.PathListSeparator)+a.Run("printenv", "PATH"),
 		"REAL_GIT="+testcluster.RequireProgram(a.t, "git", "apt-get install git"))
 }

@@ -1,18 +1,19 @@
 package artist_test
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // killAfterIndexWrite runs a Git command, and kills it after it has written the index and before it moves HEAD.
 func (a artist) killAfterIndexWrite(arguments ...string) {
 	a.t.Helper()
 	hooksDirectory, head := a.t.TempDir(), a.GetRevision("HEAD")
-	require.NoError(a.t, os.WriteFile(hooksDirectory+"/post-index-change", []byte("#!/bin/sh\ntest $1 = 0 || kill -9 $PPID\n"), 0o700))
+	testcluster.WriteProgram(a.t, hooksDirectory+"/post-index-change", "#!/bin/sh\ntest $1 = 0 || kill -9 $PPID\n")
 	_, err := a.TryRun("git", append([]string{"-c", "core.hooksPath=" + hooksDirectory}, arguments...)...)
 	require.ErrorContains(a.t, err, "killed")
 	require.Equal(a.t, head, a.GetRevision("HEAD"))

@@ -131,7 +131,7 @@ func TestSetupAsksAgainForARefusedToken(t *testing.T) {
 	alice.RunExpectingFailure("", "git", "lfs", "lock", harbor)
 
 	askPass := filepath.Join(alice.Home, "askpass")
-	require.NoError(t, os.WriteFile(askPass, []byte("#!/bin/sh\necho "+studio.cluster.Tokens["alice"]), 0o700))
+	testcluster.WriteProgram(t, askPass, "#!/bin/sh\necho "+studio.cluster.Tokens["alice"])
 	prompted := alice.enter(".")
 	prompted.Environment = append(prompted.Environment, "GIT_ASKPASS="+askPass)
 	prompted.runCure(refusal)

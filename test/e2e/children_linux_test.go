@@ -21,7 +21,7 @@ func TestGitProcessEndsWithItsKilledReplica(t *testing.T) {
 	directory := t.TempDir()
 	pidPath := filepath.Join(directory, "pid")
 	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *upload-pack*) echo $$ >%s; exec sleep 150;; esac\nexec %s \"$@\"\n", pidPath, realGit)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "git"), []byte(script), 0o700))
+	testcluster.WriteProgram(t, filepath.Join(directory, "git"), script)
 	cluster := testcluster.Start(t, testcluster.Options{
 		VoterCount: 1, GetEnvironment: func(string) []string { return []string{"PATH=" + directory + ":" + os.Getenv("PATH")} },
 	})

@@ -2,13 +2,13 @@ package model_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // parseSnapshot reads files of the form "PATH=EDIT,EDIT", which all belong to the asset a.bin.
@@ -179,7 +179,7 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 			faulty := *healthy
 			faulty.programDirectory = t.TempDir()
 			realPath := filepath.Join(healthy.programDirectory, "git-causal")
-			writeProgram(t, filepath.Join(faulty.programDirectory, "git-causal"),
+			testcluster.WriteProgram(t, filepath.Join(faulty.programDirectory, "git-causal"),
 				fmt.Sprintf(faultyProgramFormat, realPath, test.subcommand, test.fault))
 			steps, err := parseScript("0 admin setup\n" + test.actions)
 			require.NoError(t, err)
@@ -189,11 +189,4 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 			require.Equal(t, test.expectedRule, run.violations[0].rule, account)
 		})
 	}
-}
-
-// writeProgram holds ForkLock, because a child that inherits the open file makes its execution fail with ETXTBSY.
-func writeProgram(t *testing.T, path, content string) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o700))
 }

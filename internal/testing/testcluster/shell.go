@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -128,8 +129,23 @@ func (s *Shell) WriteFile(path, content string) {
 		s.t.Fatal(err)
 	}
 	os.Remove(path)
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		s.t.Fatal(err)
+	writeFile(s.t, path, content, 0o600)
+}
+
+// WriteProgram creates an executable file, or overwrites one.
+func WriteProgram(t testing.TB, path, content string) {
+	t.Helper()
+	writeFile(t, path, content, 0o700)
+}
+
+// writeFile holds ForkLock. A process that another test forks would keep the file open until its exec,
+// and an execution of the file would meanwhile fail with ETXTBSY.
+func writeFile(t testing.TB, path, content string, mode os.FileMode) {
+	t.Helper()
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	if err := os.WriteFile(path, []byte(content), mode); err != nil {
+		t.Fatal(err)
 	}
 }
 
