@@ -49,7 +49,7 @@ func RequireBranch(ctx context.Context, repo *gitrepo.Repository, retryCommand a
 				advice.NewRemedy("Finish it, and try again", finishCommand, retryCommand),
 				advice.NewRemedy("Or cancel it, which discards what you have resolved", abortCommand, retryCommand))
 		}
-		unmerged, err := snapshot.ListUnmerged(ctx, repo)
+		unmerged, err := snapshot.ListUnmerged(repo)
 		if err != nil {
 			return err
 		}

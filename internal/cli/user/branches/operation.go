@@ -26,7 +26,7 @@ func BuildAbortCommand(ctx context.Context, repo *gitrepo.Repository) (advice.Sc
 // buildFinishCommand returns the command that finishes an operation whose only unmerged files are
 // mergeable ones from which the user has removed the conflict markers. Otherwise it returns nil.
 func buildFinishCommand(ctx context.Context, repo *gitrepo.Repository, operation string) (advice.Script, error) {
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil || len(unmerged) == 0 {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func BuildContinueCommand(operation string, unmergedPaths []string) advice.Scrip
 // ListEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
 // over such an edit if it need not write the conflicting file: only one side has it, or it is unmergeable.
 func ListEditsInConflicts(ctx context.Context, repo *gitrepo.Repository) ([]string, error) {
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil || len(unmerged) == 0 {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/oid"
@@ -195,7 +196,7 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, isUnsta
 	if err != nil {
 		return nil, err
 	}
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil {
 		return nil, err
 	}
@@ -444,11 +445,7 @@ func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, s
 }
 
 func listEditPaths(edits []uncommittedEdit) []string {
-	paths := make([]string, len(edits))
-	for index, edit := range edits {
-		paths[index] = edit.working.Path
-	}
-	return paths
+	return sliceutil.MapSlice(edits, func(edit uncommittedEdit) string { return edit.working.Path })
 }
 
 // stashEdits adds a stash of edits, if there are any, without changing a file. Its first parent is

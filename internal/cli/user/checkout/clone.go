@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -137,11 +136,7 @@ func fetchFirstBranches(ctx context.Context, repo *gitrepo.Repository) error {
 // SetSparseDirectories limits the working tree and the index to directories and
 // the files above them.
 func SetSparseDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
-	var input strings.Builder
-	for _, directory := range directories {
-		input.WriteString(gitrepo.QuoteLine(directory))
-	}
-	return repo.Git.WithInput(input.String()).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
+	return repo.Git.WithInput(gitrepo.QuoteLines(directories...)).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
 }
 
 // getCloneMarkerPath names a file that exists from the start of a clone's first checkout until its success.

@@ -22,7 +22,7 @@ import (
 
 // ExtendCone adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
 func ExtendCone(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
-	if _, err := pathspec.ReadCone(ctx, repo); err != nil || !snapshot.IsSparse(repo) || len(directories) == 0 {
+	if _, err := pathspec.ReadCone(repo); err != nil || !snapshot.IsSparse(repo) || len(directories) == 0 {
 		return err
 	}
 	patternsPath := filepath.Join(repo.GitDirectory, "info", "sparse-checkout")
@@ -30,11 +30,7 @@ func ExtendCone(ctx context.Context, repo *gitrepo.Repository, directories []str
 	if err != nil {
 		return err
 	}
-	var input strings.Builder
-	for _, directory := range directories {
-		input.WriteString(gitrepo.QuoteLine(directory))
-	}
-	if _, err = runSparseCheckout(ctx, repo, repo.Git.WithInput(input.String()), nil, "add", "--skip-checks", "--stdin"); err == nil {
+	if _, err = runSparseCheckout(ctx, repo, repo.Git.WithInput(gitrepo.QuoteLines(directories...)), nil, "add", "--skip-checks", "--stdin"); err == nil {
 		err = fillCone(ctx, repo)
 	}
 	if err != nil {
@@ -45,7 +41,7 @@ func ExtendCone(ctx context.Context, repo *gitrepo.Repository, directories []str
 
 // fillCone writes the files in the cone that the index still omits. It returns a *BlockedError if one is on disk with other content.
 func fillCone(ctx context.Context, repo *gitrepo.Repository) error {
-	cone, coneError := pathspec.ReadCone(ctx, repo)
+	cone, coneError := pathspec.ReadCone(repo)
 	index, err := repo.Index.Read()
 	if err := cmp.Or(coneError, err); err != nil {
 		return err
@@ -88,7 +84,7 @@ func KeepNewDirectories(ctx context.Context, repo *gitrepo.Repository, base oid.
 	if len(addedPaths) == 0 {
 		return nil
 	}
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if errors.Is(err, pathspec.ErrSparsePatterns) {
 		return nil
 	}
@@ -140,7 +136,7 @@ func KeepRespelledDirectories(ctx context.Context, repo *gitrepo.Repository, sou
 	if !snapshot.IsSparse(repo) || target == source {
 		return nil
 	}
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if errors.Is(err, pathspec.ErrSparsePatterns) {
 		return nil
 	}

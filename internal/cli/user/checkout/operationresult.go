@@ -120,17 +120,12 @@ func ReadRebase(repo *gitrepo.Repository) (onto, originalHead oid.ID) {
 // listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick or revert of several
 // commits, has made so far. An edit is a version that none of the commits being copied has.
 func listEditsInNewCommits(ctx context.Context, repo *gitrepo.Repository) ([]uncommittedEdit, error) {
-	readFirst := func(names ...string) (id oid.ID) {
-		for _, name := range names {
-			id = cmp.Or(id, cmp.Or(readStateIDs(repo, name)...))
-		}
-		return id
-	}
-	start := readFirst("rebase-merge/onto", "rebase-apply/onto", "sequencer/head")
+	onto, originalHead := ReadRebase(repo)
+	start := cmp.Or(onto, cmp.Or(readStateIDs(repo, "sequencer/head")...))
 	if repo.GetOperationInProgress() == "am" {
 		start, _ = repo.ResolveCommit(ctx, "ORIG_HEAD") // Without it, Git's abort drops no commit.
 	}
-	source := cmp.Or(readFirst("rebase-merge/orig-head", "rebase-apply/orig-head"), repo.GetIncomingCommit(), start)
+	source := cmp.Or(originalHead, repo.GetIncomingCommit(), start)
 	if start.IsZero() || start == repo.Head {
 		return nil, nil
 	}
@@ -189,7 +184,7 @@ func listEditsInNewCommits(ctx context.Context, repo *gitrepo.Repository) ([]unc
 }
 
 // findManualChange returns the version before the first of newChanges that is no automatic merge of one of originals, in their order.
-func findManualChange(ctx context.Context, repo *gitrepo.Repository, newChanges, originals []gitrepo.FileChange) (base trees.File, isFound bool, _ error) {
+func findManualChange(ctx context.Context, repo *gitrepo.Repository, newChanges, originals []trees.Difference) (base trees.File, isFound bool, _ error) {
 	for _, change := range newChanges {
 		for isAutomatic := false; !isAutomatic; originals = originals[1:] {
 			if len(originals) == 0 {

@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
@@ -202,10 +203,7 @@ func inTemporaryTree(repo *gitrepo.Repository, git gitcli.Runner, root string) g
 func writeThroughGit(
 	ctx context.Context, repo *gitrepo.Repository, git gitcli.Runner, settingsIndex *gitindex.Index, files []preparedFile, destination worktree.Worktree,
 ) error {
-	entries := make([]trees.File, len(files))
-	for position, file := range files {
-		entries[position] = file.File
-	}
+	entries := sliceutil.MapSlice(files, func(file preparedFile) trees.File { return file.File })
 	git, err := snapshot.CreateFilterIndex(repo, inTemporaryTree(repo, git, destination.Root), destination.Root+".index", settingsIndex, entries)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func restoreFiles(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, re
 // RestoreConflicts gives each unmerged file of replaced this branch's version, or the other side's if only that has one.
 // The conflicts stay in the index.
 func RestoreConflicts(ctx context.Context, repo *gitrepo.Repository, replaced snapshot.Inventory) error {
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, write treeW
 		return nil, nil
 	}
 	isOmitted := map[string]bool{}
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if errors.Is(err, pathspec.ErrSparsePatterns) {
 		matched, err := runSparseCheckout(ctx, repo, repo.Git, files, "reapply")
 		for position := 0; err == nil && position < len(files); position++ {

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
@@ -92,10 +93,7 @@ func planUpdate(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, disc
 	if err != nil {
 		return write, err
 	}
-	newFiles := make([]trees.File, len(differences))
-	for position, difference := range differences {
-		newFiles[position] = difference.New
-	}
+	newFiles := trees.ListNewFiles(differences)
 	maps.Copy(write.states, discarded.Snapshot)
 	snapshot.AddFileStates(repo, write.states, snapshot.ListFilePaths(newFiles)...)
 	isCurrent, err := checkLocalChanges(ctx, repo, write.index, differences, snapshot.IndexByPath(discardedFiles))
@@ -234,7 +232,7 @@ func listChangesAtDifferences(ctx context.Context, repo *gitrepo.Repository, ind
 		return oldPath != path && os.SameFile(info, oldInfo)
 	})
 	changedPaths := append(snapshot.ListChangedPaths(changes, func(snapshot.Change) bool { return true }), untracked...)
-	return slices.Compact(slices.Sorted(slices.Values(changedPaths))), err
+	return sliceutil.ListDistinct(changedPaths), err
 }
 
 // listIndexObstacles returns the staged entries that differences would displace without a file on disk showing it:

@@ -23,6 +23,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
@@ -91,7 +92,7 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 		if err != nil {
 			return err
 		}
-		heldPaths = slices.Compact(slices.Sorted(slices.Values(heldPaths)))
+		heldPaths = sliceutil.ListDistinct(heldPaths)
 		grantedPaths, releasedPaths := subtract(heldPaths, current.Held), subtract(current.Held, heldPaths)
 		if repo.Index.IsDecoded() {
 			// A copy or a restored backup can replace a file that was already held.
@@ -199,7 +200,7 @@ func listChangedEntries(previous, entries []gitindex.Entry) (paths []string, has
 // applyRule corrects the modes of paths, and stores in current.Pending those that it leaves writable for an edit.
 // With resetsUnmanaged it makes mergeable files writable, since earlier attributes may have made them read-only.
 func applyRule(ctx context.Context, repo *gitrepo.Repository, current *record, paths []string, resetsUnmanaged bool) (isChanged bool, _ error) {
-	isReadOnly, factsByPath, err := readFacts(ctx, repo, current, slices.Compact(slices.Sorted(slices.Values(paths))), resetsUnmanaged)
+	isReadOnly, factsByPath, err := readFacts(ctx, repo, current, sliceutil.ListDistinct(paths), resetsUnmanaged)
 	if err != nil {
 		return false, err
 	}

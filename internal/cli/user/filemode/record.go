@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
 
@@ -55,7 +56,7 @@ func updateRecord(ctx context.Context, repo *gitrepo.Repository, change func(*re
 	}
 	current := record{stored.Held, slices.Clone(stored.Pending), maps.Clone(stored.Opened)}
 	changeError := change(&current)
-	current.Pending = slices.Compact(slices.Sorted(slices.Values(current.Pending)))
+	current.Pending = sliceutil.ListDistinct(current.Pending)
 	if slices.Equal(current.Held, stored.Held) && slices.Equal(current.Pending, stored.Pending) && maps.Equal(current.Opened, stored.Opened) {
 		return changeError
 	}

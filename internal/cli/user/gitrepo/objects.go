@@ -12,17 +12,19 @@ import (
 
 var pathEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`, "\r", `\r`)
 
-// QuoteLine returns path as a line of input for Git, which unquotes it.
-func QuoteLine(path string) string { return `"` + pathEscaper.Replace(path) + "\"\n" }
+// QuoteLines returns paths as input for Git, one per line, which Git unquotes.
+func QuoteLines(paths ...string) string {
+	var lines strings.Builder
+	for _, path := range paths {
+		lines.WriteString(`"` + pathEscaper.Replace(path) + "\"\n")
+	}
+	return lines.String()
+}
 
 // HashFiles returns the object id of each file on disk, after its clean filter.
 // options are further options of "git hash-object".
 func (repo *Repository) HashFiles(ctx context.Context, paths []string, options ...string) ([]oid.ID, error) {
-	var input strings.Builder
-	for _, path := range paths {
-		input.WriteString(QuoteLine(path))
-	}
-	return ReadIDs(ctx, repo.Git.WithInput(input.String()), append([]string{"hash-object", "--stdin-paths"}, options...)...)
+	return ReadIDs(ctx, repo.Git.WithInput(QuoteLines(paths...)), append([]string{"hash-object", "--stdin-paths"}, options...)...)
 }
 
 // FormatIDLines returns ids as input for Git, one per line.

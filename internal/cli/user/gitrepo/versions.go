@@ -8,16 +8,10 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// FileChange is one commit's change of one file.
-type FileChange struct {
-	trees.Difference
-	commit oid.ID
-}
-
 // ListFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
-func (repo *Repository) ListFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]FileChange, error) {
+func (repo *Repository) ListFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]trees.Difference, error) {
 	commits, err := repo.ListRange(excludedTip, tip)
-	changes := map[string][]FileChange{}
+	changes := map[string][]trees.Difference{}
 	for _, commit := range commits {
 		parents, err := repo.Ancestry.ListParents(commit)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -31,7 +25,7 @@ func (repo *Repository) ListFileChanges(ctx context.Context, tip, excludedTip oi
 			return nil, err
 		}
 		for _, difference := range differences {
-			changes[difference.New.Path] = append(changes[difference.New.Path], FileChange{difference, commit})
+			changes[difference.New.Path] = append(changes[difference.New.Path], difference)
 		}
 	}
 	return changes, err

@@ -27,7 +27,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 			return 0, err
 		}
 	}
-	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
+	cone, err := pathspec.ReadCone(c.WorkingCopy)
 	if err != nil {
 		return 0, err
 	}
@@ -51,7 +51,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 // does nothing if the user's settings ask for placeholders or if the checkout's files are unknown.
 func (c Cache) DownloadIncoming(ctx context.Context, tip oid.ID) error {
 	repo := c.WorkingCopy
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if errors.Is(err, pathspec.ErrSparsePatterns) || c.isSmudgeSkipped() || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != "" {
 		return nil
 	}
@@ -89,7 +89,7 @@ type DownloadResult struct {
 
 // Download replaces the placeholders in the working tree with their contents, and then does what Prefetch does.
 func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
-	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
+	cone, err := pathspec.ReadCone(c.WorkingCopy)
 	if err != nil {
 		return DownloadResult{}, err
 	}

@@ -2,7 +2,6 @@ package lfscache
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
@@ -62,10 +61,7 @@ func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	cone, err := pathspec.ReadCone(ctx, c.WorkingCopy)
-	if errors.Is(err, pathspec.ErrSparsePatterns) {
-		cone, err = pathspec.Cone{""}, nil
-	}
+	cone, err := pathspec.ReadConeOrAll(c.WorkingCopy)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ const LFSAttributes = "filter=lfs diff=lfs merge=lfs -text"
 
 // FormatAttributesPattern returns the pattern that matches only filePath, in an attributes file of its directory.
 func FormatAttributesPattern(filePath string) string {
-	return strings.TrimSuffix(gitrepo.QuoteLine("/"+patternEscaper.Replace(path.Base(filePath))), "\n")
+	return strings.TrimSuffix(gitrepo.QuoteLines("/"+patternEscaper.Replace(path.Base(filePath))), "\n")
 }
 
 var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)

@@ -144,7 +144,7 @@ func ListUnpushedPointerFiles(ctx context.Context, repo *gitrepo.Repository) ([]
 
 // ListCheckoutPointers returns the LFS files that a checkout of target over source writes, and fetches its blobs.
 func ListCheckoutPointers(ctx context.Context, repo *gitrepo.Repository, source, target oid.ID) ([]PointerFile, error) {
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if err != nil {
 		return nil, err
 	}

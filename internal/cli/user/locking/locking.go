@@ -307,7 +307,7 @@ func (l *Locker) prepareEditing(ctx context.Context, result LockResult, newPaths
 	}
 	absentPaths := slices.DeleteFunc(paths, l.repo.IsOnDisk)
 	reportRedirectors(l.repo, l.reporter, result.Locks[:min(len(result.Locks), connection.MaxListedLocks)], newPaths)
-	return reportAbsentFiles(ctx, l.repo, l.reporter, absentPaths[:min(len(absentPaths), connection.MaxListedLocks)], result.Synced)
+	return reportAbsentFiles(l.repo, l.reporter, absentPaths[:min(len(absentPaths), connection.MaxListedLocks)], result.Synced)
 }
 
 // reportRedirectors warns of a locked file that only points to its asset. A save there would make a second copy.
@@ -328,7 +328,7 @@ func reportRedirectors(repo *gitrepo.Repository, reporter notice.Reporter, locks
 }
 
 // reportAbsentFiles tells a mistyped or new path from one that the sync removed, or one outside a sparse checkout.
-func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, paths, synced []string) error {
+func reportAbsentFiles(repo *gitrepo.Repository, reporter notice.Reporter, paths, synced []string) error {
 	var omitted []string
 	for _, absentPath := range paths {
 		versions, err := repo.Trees.LookUpVersions(absentPath, repo.BaseRevision, repo.Head)
@@ -348,7 +348,7 @@ func reportAbsentFiles(ctx context.Context, repo *gitrepo.Repository, reporter n
 	if len(omitted) == 0 {
 		return nil
 	}
-	cone, err := pathspec.ReadCone(ctx, repo)
+	cone, err := pathspec.ReadCone(repo)
 	if err != nil && !errors.Is(err, pathspec.ErrSparsePatterns) {
 		return err
 	}

@@ -451,7 +451,7 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 	if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 		return err
 	}
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil {
 		return err
 	}

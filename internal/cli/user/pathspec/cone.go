@@ -1,7 +1,6 @@
 package pathspec
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -23,7 +22,7 @@ var ErrSparsePatterns = errors.New("the sparse checkout has patterns; expected d
 type Cone []string
 
 // ReadCone returns the working copy's cone.
-func ReadCone(_ context.Context, repo *gitrepo.Repository) (Cone, error) {
+func ReadCone(repo *gitrepo.Repository) (Cone, error) {
 	if !repo.Config.IsTrue("core.sparsecheckout") {
 		return Cone{""}, nil
 	}
@@ -37,6 +36,15 @@ func ReadCone(_ context.Context, repo *gitrepo.Repository) (Cone, error) {
 		return nil, err
 	}
 	return parseCone(string(content))
+}
+
+// ReadConeOrAll is ReadCone, but returns the cone of a full checkout if the sparse checkout has patterns.
+func ReadConeOrAll(repo *gitrepo.Repository) (Cone, error) {
+	cone, err := ReadCone(repo)
+	if errors.Is(err, ErrSparsePatterns) {
+		return Cone{""}, nil
+	}
+	return cone, err
 }
 
 var (

@@ -36,7 +36,7 @@ func ListCollidingVersions(ctx context.Context, repo *gitrepo.Repository, isSele
 	if picked.IsZero() || !repo.GetMergeHead().IsZero() {
 		return nil, nil
 	}
-	unmerged, unmergedError := snapshot.ListUnmerged(ctx, repo)
+	unmerged, unmergedError := snapshot.ListUnmerged(repo)
 	differences, err := history.DiffWithParent(repo, picked)
 	if err := cmp.Or(unmergedError, err); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -46,7 +47,7 @@ func findEditsOfAbsentContent(ctx context.Context, repo *gitrepo.Repository) (un
 	edits = slices.DeleteFunc(edits, func(edit trees.Difference) bool {
 		return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 || edit.New.ID == edit.Old.ID
 	})
-	cone, err := readConeOrAll(ctx, repo)
+	cone, err := pathspec.ReadConeOrAll(repo)
 	found := unmaterializedVersions{}
 	for _, edit := range edits {
 		if !cone.HasFile(edit.Old.Path) || lacksLFSObject(repo, edit.Old.ID) {

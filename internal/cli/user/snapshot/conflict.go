@@ -25,7 +25,7 @@ const (
 type UnmergedFile struct{ Base, Ours, Theirs trees.File }
 
 // ListUnmerged returns the conflicts in the index, by path.
-func ListUnmerged(_ context.Context, repo *gitrepo.Repository) (map[string]UnmergedFile, error) {
+func ListUnmerged(repo *gitrepo.Repository) (map[string]UnmergedFile, error) {
 	index, err := repo.Index.Read()
 	if err != nil {
 		return nil, err

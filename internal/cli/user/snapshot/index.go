@@ -121,7 +121,7 @@ func BeginIndexUpdate(ctx context.Context, repo *gitrepo.Repository) (*IndexUpda
 }
 
 func lockIndex(ctx context.Context, repo *gitrepo.Repository, timeout time.Duration) (*IndexUpdate, error) {
-	cone, _ := pathspec.ReadCone(ctx, repo) // Without a cone, no directory is collapsed.
+	cone, _ := pathspec.ReadCone(repo) // Without a cone, no directory is collapsed.
 	lock, err := repo.Index.Lock(ctx, timeout)
 	if err != nil {
 		return nil, err

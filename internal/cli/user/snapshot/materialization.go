@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitproto"
@@ -171,7 +172,7 @@ func listSavedEntries(repo *gitrepo.Repository, index *gitindex.Index, isSelecte
 // matchPointerSizes returns a test for the checked-out entries whose recorded size is that of a pointer, in a clone with these LFS extensions.
 func matchPointerSizes(repo *gitrepo.Repository) func(*gitindex.Entry) bool {
 	maxSize := uint32(maxPointerSize)
-	if repo.Config.HasSection("lfs.extension") {
+	if lfsstore.HasExtensions(repo.Config) {
 		maxSize = lfspointer.MaxSize
 	}
 	return func(entry *gitindex.Entry) bool {
@@ -249,7 +250,7 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 	if !IsSparse(repo) {
 		return nil
 	}
-	cone, err := readConeOrAll(ctx, repo)
+	cone, err := pathspec.ReadConeOrAll(repo)
 	if err != nil {
 		return err
 	}
@@ -275,15 +276,6 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 		}
 	}
 	return err
-}
-
-// readConeOrAll returns the cone of a full checkout if the sparse checkout has patterns.
-func readConeOrAll(ctx context.Context, repo *gitrepo.Repository) (pathspec.Cone, error) {
-	cone, err := pathspec.ReadCone(ctx, repo)
-	if errors.Is(err, pathspec.ErrSparsePatterns) {
-		return pathspec.Cone{""}, nil
-	}
-	return cone, err
 }
 
 // isOmittedVersion reports whether the file on disk was saved over version, which the sparse checkout had omitted. Each of three

@@ -148,7 +148,7 @@ func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Cha
 	if len(changes) < 2 || !repo.GetMergeHead().IsZero() {
 		return nil, nil
 	}
-	unmerged, err := ListUnmerged(ctx, repo)
+	unmerged, err := ListUnmerged(repo)
 	if err != nil {
 		return nil, err
 	}

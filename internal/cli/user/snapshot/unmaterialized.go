@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
@@ -200,7 +201,7 @@ func ListUnmaterializedEdits(ctx context.Context, repo *gitrepo.Repository, chan
 	}
 	paths = append(paths, resolvedPaths...)
 	index, indexError := ReadIndex(repo)
-	cone, err := readConeOrAll(ctx, repo)
+	cone, err := pathspec.ReadConeOrAll(repo)
 	if err := cmp.Or(indexError, err); err != nil {
 		return nil, err
 	}

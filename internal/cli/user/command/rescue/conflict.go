@@ -78,7 +78,7 @@ func (r *rescuer) rescueInPlace(
 	if err != nil {
 		return err
 	}
-	division, err := divideVersions(ctx, r.repo, plan, inventory, picked)
+	division, err := divideVersions(r.repo, plan, inventory, picked)
 	if err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func addRelocatedSources(ctx context.Context, repo *gitrepo.Repository, selected
 	if !repo.GetMergeHead().IsZero() {
 		return nil
 	}
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil {
 		return err
 	}
@@ -253,9 +253,9 @@ func refuseUndecidedMerge(ctx context.Context, repo *gitrepo.Repository, paths [
 
 // divideVersions reads the versions of the files of inventory, and divides them. picked is the result of rewrite.ListCollidingVersions.
 func divideVersions(
-	ctx context.Context, repo *gitrepo.Repository, plan mergeplan.MergePlan, inventory snapshot.Inventory, picked map[string]trees.File,
+	repo *gitrepo.Repository, plan mergeplan.MergePlan, inventory snapshot.Inventory, picked map[string]trees.File,
 ) (division rescue.Division, _ error) {
-	unmerged, err := snapshot.ListUnmerged(ctx, repo)
+	unmerged, err := snapshot.ListUnmerged(repo)
 	if err != nil {
 		return division, err
 	}

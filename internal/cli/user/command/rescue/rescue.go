@@ -99,7 +99,7 @@ type RescuedFile struct {
 // The changes are committed first and pushed second. Only then are they removed.
 func (r *rescuer) Rescue(ctx context.Context, arguments []string) (Result, error) {
 	result := Result{Files: []RescuedFile{}}
-	unmerged, err := snapshot.ListUnmerged(ctx, r.repo)
+	unmerged, err := snapshot.ListUnmerged(r.repo)
 	if err != nil {
 		return result, err
 	}

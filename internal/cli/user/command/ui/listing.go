@@ -63,7 +63,7 @@ func (m *monitor) listFiles(ctx context.Context, query listingQuery) (listing, e
 	found = found[min(query.offset, len(found)):]
 	result := listing{Entries: []listingEntry{}, PageSize: listingPageSize, HasMore: len(found) > listingPageSize}
 	found = found[:min(listingPageSize, len(found))]
-	cone, err := pathspec.ReadCone(ctx, clone.Repo)
+	cone, err := pathspec.ReadCone(clone.Repo)
 	if err != nil {
 		cone = pathspec.Cone{""} // No directory can be added to a sparse checkout with patterns.
 	}
