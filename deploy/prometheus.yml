@@ -1,4 +1,4 @@
-# Scrapes all replicas. See "Monitoring" in docs/operations.md.
+# Scrapes all replicas. See docs/monitoring.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

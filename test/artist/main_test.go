@@ -20,7 +20,7 @@ import (
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
-// Exit codes, as docs/client.md lists them.
+// Exit codes, as docs/client-scripts.md lists them.
 const (
 	exitFailure        = 1
 	exitUsage          = 2

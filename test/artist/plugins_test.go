@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-// These tests run the Git commands of the editor plugins that docs/client.md names, in their order, and
+// These tests run the Git commands of the editor plugins that docs/editors.md names, in their order, and
 // check the parts of the output that the plugins parse.
 
 // runPluginCommand returns the standard output alone, as a plugin reads it.

@@ -162,6 +162,6 @@ func printRecoverySteps(output io.Writer, report recovery.Report) {
 	}
 	if slices.ContainsFunc(report.Absent, func(absent objectsync.AbsentObjects) bool { return len(absent.Refs) > 0 }) {
 		fmt.Fprintln(output, "A scope takes no lock or push while its trunk's tip is absent. If no clone has that tip, repeat\n"+
-			`this command with --discard-absent. See "A lost trunk" in docs/operations.md.`)
+			`this command with --discard-absent. See "A lost trunk" in docs/rebuild.md.`)
 	}
 }

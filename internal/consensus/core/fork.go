@@ -16,7 +16,7 @@ import (
 
 // ErrDiverged is the Status.Err of a replica whose committed log contradicts that of the other voters.
 var ErrDiverged = errors.New("this replica has committed other commands than its peers, " +
-	"because a voter's disk was rolled back; keep its data directory and see docs/operations.md")
+	"because a voter's disk was rolled back; keep its data directory and see docs/failures.md")
 
 // hasForkedFrom reports whether the entry that ping names as committed contradicts this replica's log.
 func (c *Core) hasForkedFrom(ping *wire.Ping) bool {

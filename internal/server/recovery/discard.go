@@ -86,7 +86,7 @@ func (j *job) discardLostCommits(ctx context.Context, objects *objectsync.Servic
 	})
 	if err != nil {
 		return fmt.Errorf("%w. Nothing was discarded. Repeat the command without --discard-absent, "+
-			`and see "A lost trunk" in docs/operations.md`, err)
+			`and see "A lost trunk" in docs/rebuild.md`, err)
 	}
 	for _, d := range discarders {
 		j.report.Discards = append(j.report.Discards, d.Discard)

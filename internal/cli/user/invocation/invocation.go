@@ -16,7 +16,7 @@ import (
 	"causal.example/causal/internal/cli/user/workspace"
 )
 
-// Exit codes, which docs/client.md lists.
+// Exit codes, which docs/client-scripts.md lists.
 const (
 	ExitSuccess        = 0
 	exitFailure        = 1
