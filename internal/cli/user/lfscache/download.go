@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
-	"strconv"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/checkout"
@@ -36,7 +34,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 		return 0, err
 	}
 	isPrefetched, err := gittransfer.PrefetchBlobs(ctx, c.WorkingCopy, cone, all)
-	if err != nil || c.isSmudgeSkipped() {
+	if err != nil || snapshot.IsSmudgeSkipped(c.WorkingCopy) {
 		return 0, err
 	}
 	followed = slices.DeleteFunc(followed, func(tip oid.ID) bool { return !isPrefetched[tip] })
@@ -52,7 +50,7 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 func (c Cache) DownloadIncoming(ctx context.Context, tip oid.ID) error {
 	repo := c.WorkingCopy
 	cone, err := pathspec.ReadCone(repo)
-	if errors.Is(err, pathspec.ErrSparsePatterns) || c.isSmudgeSkipped() || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != "" {
+	if errors.Is(err, pathspec.ErrSparsePatterns) || snapshot.IsSmudgeLimited(repo) {
 		return nil
 	}
 	base, baseError := repo.Ancestry.FindMergeBase(repo.Head, tip)
@@ -71,11 +69,6 @@ func (c Cache) DownloadIncoming(ctx context.Context, tip oid.ID) error {
 		return nil
 	}
 	return err
-}
-
-func (c Cache) isSmudgeSkipped() bool {
-	isSkipped, _ := strconv.ParseBool(os.Getenv("GIT_LFS_SKIP_SMUDGE"))
-	return isSkipped || snapshot.HasSkippingFilter(c.WorkingCopy)
 }
 
 // DownloadResult is the result of Download.

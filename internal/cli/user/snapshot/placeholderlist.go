@@ -3,12 +3,12 @@ package snapshot
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
-	"causal.example/causal/internal/git/gitcli"
 )
 
 // ListPlaceholders returns the checked-out files that Git has written as their pointers.
@@ -33,7 +33,12 @@ func HasSkippingFilter(repo *gitrepo.Repository) bool {
 	return strings.HasSuffix(repo.Config.Get("filter.lfs.process"), " --skip")
 }
 
+// IsSmudgeSkipped reports whether Git LFS writes every file as a placeholder. Its true values differ from Git's.
+func IsSmudgeSkipped(repo *gitrepo.Repository) bool {
+	return slices.Contains([]string{"true", "1", "on", "yes", "t"}, strings.ToLower(os.Getenv("GIT_LFS_SKIP_SMUDGE"))) || HasSkippingFilter(repo)
+}
+
 // IsSmudgeLimited reports whether the user's settings make Git LFS write some files as placeholders.
 func IsSmudgeLimited(repo *gitrepo.Repository) bool {
-	return gitcli.IsTrue(os.Getenv("GIT_LFS_SKIP_SMUDGE")) || HasSkippingFilter(repo) || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != ""
+	return IsSmudgeSkipped(repo) || repo.Config.Get("lfs.fetchinclude")+repo.Config.Get("lfs.fetchexclude") != ""
 }
