@@ -40,7 +40,11 @@ type peerState struct {
 	reachableSince time.Duration
 	// reconnectedAt is the end of the last gap in reachableAt that lasted quorumTimeout.
 	reconnectedAt time.Duration
-	roundTrip     time.Duration
+	// gapEndedAt is when the ping arrived that set reachableSince.
+	gapEndedAt time.Duration
+	// unreliableUntil is linkFailureRetention after the last gap that recordLinkFailure counted.
+	unreliableUntil time.Duration
+	roundTrip       time.Duration
 	// uncheckedSince is the time of the last ping that reported no unchecked copy, or at which this replica did not lead.
 	uncheckedSince time.Duration
 	// silence tracks the gaps between the peer's pings.
@@ -204,7 +208,9 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		IsDegraded:          c.health.degradation.Cause != "",
 	}
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
-		ping.Contacts = c.listContacts()
+		ping.Contacts = c.listContacts(false)
+	} else if c.isLeader() && c.mayLead(peer.name) {
+		ping.Contacts = c.listContacts(true)
 	}
 	// Only a replica with a log tells a peer which cluster to join, so a cluster ends with its last log.
 	maySendTable := c.log.last.index > 0 && !c.knownTable.GetIsContested() || peer.ping.GetClusterId() != 0

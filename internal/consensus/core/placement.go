@@ -39,6 +39,8 @@ type placementState struct {
 	// pausedUntil is the end of the penalty for a pause of the process.
 	pausedUntil    time.Duration
 	nextTransferAt time.Duration
+	// ledAt is when this replica was last the leader.
+	ledAt time.Duration
 	// candidateID has been the better leader since candidateSince, when candidateIndex was committed.
 	candidateID    uint64
 	candidateSince time.Duration
@@ -120,6 +122,7 @@ func (c *Core) placeLeader() {
 		state.candidateID = 0
 		return
 	}
+	state.ledAt = c.now
 	if state.isRetiring || c.now < state.stalledUntil && c.now >= state.nextTransferAt {
 		c.handOverLeadership("this replica stops or has stalled")
 		return

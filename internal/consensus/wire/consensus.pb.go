@@ -7,13 +7,12 @@
 package wire
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	raftpb "go.etcd.io/raft/v3/raftpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -1441,10 +1440,12 @@ func (x *BarrierReply) GetTableIndex() uint64 {
 // Contact says that messages passed between the sender and a member, in both directions and without a gap,
 // for duration until age ago.
 type Contact struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
-	Duration      int64                  `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Age      int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	Duration int64                  `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
+	// True if the member is a read or cache replica, and this link recently failed while the leader's worked.
+	IsUnreliable  bool `protobuf:"varint,4,opt,name=is_unreliable,json=isUnreliable,proto3" json:"is_unreliable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,6 +1501,13 @@ func (x *Contact) GetDuration() int64 {
 	return 0
 }
 
+func (x *Contact) GetIsUnreliable() bool {
+	if x != nil {
+		return x.IsUnreliable
+	}
+	return false
+}
+
 // Ping is the periodic report of every replica to every other. Times are nanoseconds.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1541,7 +1549,7 @@ type Ping struct {
 	CommittedTerm  uint64 `protobuf:"varint,23,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	// The recipient's process, if its committed entries contradict the sender's.
 	ForkedIncarnation uint64 `protobuf:"fixed64,24,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
-	// Set in a ping to the leader.
+	// Set in a ping to the leader. The leader's own pings to voters list only read and cache replicas.
 	Contacts []*Contact `protobuf:"bytes,25,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// True while the sender's log may be old and takes no part in Raft.
 	IsUncheckedCopy bool `protobuf:"varint,26,opt,name=is_unchecked_copy,json=isUncheckedCopy,proto3" json:"is_unchecked_copy,omitempty"`
@@ -2186,11 +2194,12 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
 	"\vtable_index\x18\x05 \x01(\x04R\n" +
-	"tableIndex\"T\n" +
+	"tableIndex\"y\n" +
 	"\aContact\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
-	"\bduration\x18\x03 \x01(\x03R\bduration\"\xba\b\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\x12#\n" +
+	"\ris_unreliable\x18\x04 \x01(\bR\fisUnreliable\"\xba\b\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
