@@ -120,7 +120,7 @@ Leader and followers are not told apart, because leadership moved.
 | Not measured | Misses, eviction, packs, TLS, latency, concurrent writes, and more than four caches |
 
 **The leader changed 13 times in the 8 minutes of these runs**, at least 12 times by a handover, although no voter was degraded or above 50% of its core. The log does not give a handover's reason.
-A guess is that a saturated cache seems silent to the leader for longer than to another voter, which `reachesMore` takes for a cut link. It is open: [a longer timeout failed](one-cut-link.md#cache-replicas). The effect on grants was not measured.
+A guess is that a saturated cache seems silent to the leader for longer than to another voter, which `reachesMore` takes for a cut link. [Followers now report such links](one-cut-link.md#unreliable-links), and this run was not repeated. The effect on grants was not measured.
 With four clients, the one cache also logged that it was starved of CPU, in each round.
 
 **What failed.** The first attempt never got past `seed`, which had been rehearsed with 20 branches. It imported all branches, and Git 2.39.5's `send-pack` was still computing after more than 2 minutes.

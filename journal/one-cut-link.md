@@ -37,4 +37,36 @@ a cache and the leader cause such a series: ten cuts moved leadership ten times.
 
 **Tried and reverted:** f684dd51 required a silence of 10 s from a cache, which ended those handovers in the simulation. [The recorded fault check](independent-fault-check-2.md#after-the-last-changes)
 then cut the link between a cache and the leader, and 328 requests failed, although one cut link must fail none. A delay cannot tell a saturated cache from a cut one.
-Not tried: a cache that reports its own saturation, so that `compareContacts` skips it as it skips a degraded member.
+
+## Unreliable links
+
+Cuts that follow the leader were the wrong model of saturation: each is one cut link, so each must move leadership. A saturated cache differs in that its links to followers fail too.
+The leader now sends its contacts with read and cache replicas to the voters. A follower that loses such a member while both keep their contact with the leader marks its link as unreliable
+for 5 minutes. A handover across that link needs a silence of 10 s. Voters are exempt, since a single cut between two followers would mark the only successor.
+
+Handovers in 8 simulated minutes with office links, as ranges over 5 seeds. Each of the cache's three links has its own random gaps.
+
+| Gap; interval, each uniform up to | Before | Marked for 30 s | Marked for 5 minutes (chosen) |
+|---|---|---|---|
+| 2 s; 4 s | 87–101 | 2–6 | 2–6 |
+| 4 s; 20 s | 56–65 | 2–20 | 0–8 |
+| 2 s; 70 s | 15–20 | 9–20 | 0–4 |
+| 0.5 s; 10 s | 4–8 | 2–8 | 0–2 |
+| 2 s; 10 s, and pauses of up to 1 s | 35–41 | 4–12 | 0–4 |
+
+On real processes without link delay, the cache lost 25% of its packets in each direction, under Reno, and SIGSTOP paused it for up to 0.4 s about every 0.7 s. There were no clients, and other work overloaded the machine.
+Three runs of 8 minutes had 28, 26 and 1 handovers before, and three later ones 0, 3 and 2 after. The run with 1 is unexplained. Ten cuts of 3 s between the leader and a cache, 5 s apart,
+failed none of 423 `git lfs lock` commands there, and the slowest took 0.47 s.
+
+| Rejected | Why |
+|---|---|
+| The cache reports its saturation | Not built: pauses of up to 0.5 or 2 s alone caused no handover in the simulation, because all voters see them at once. A starved cache is degraded and skipped already |
+| A gap at the leader also marks the link | In a series of cuts at the leader, the third failed 76 commands |
+| A member causes one handover until its links have been stable for 30 s | Not built: by construction, the second of two cuts within 30 s fails requests |
+
+**What failed.** The first version counted a follower's own isolation, if the cache's ping arrived before the leader's. The second passed the simulation and failed the third cut on real processes.
+After a cut, TCP delivers the delayed pings, and one of them dates a contact to 1.5 s after the cut began. The remainder then looked like a new gap at a follower. The simulation's cuts drop
+messages, so these tests now delay them instead.
+
+**The cost.** After brief failures of a member's links to both followers within 5 minutes, a cut at the leader makes that member refuse requests for about 9 s.
+Handovers continue until each follower has seen a failure, and gaps that affect only the leader's link still move leadership each time.
