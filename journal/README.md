@@ -57,6 +57,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [What sets the slowest grants in `mixed`](grant-tail.md)
 - [Shortening the path of a grant](grant-path.md)
 - [Stalls on the path of a grant](grant-stalls.md)
+- [Two processes per office](two-processes.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [The cost of a lock, from the socket to the state](lock-path.md)
 - [The CPU time of a lock request, and three targets under failures](lock-request-cost.md)
