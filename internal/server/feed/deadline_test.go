@@ -43,23 +43,26 @@ func (r *replica) startStalledWatch() (*stalledSink, chan error) {
 }
 
 func TestOnlyAStreamThatHasNotSentADueChangeEnds(t *testing.T) {
-	r := newReplica(t)
-	idle := r.startWatch(Query{Prefix: "other/"})
-	sink, ended := r.startStalledWatch()
-	before := r.getStateCursor()
-	r.setHolder(api.DefaultScope, "alice", "A")
-	<-sink.stalled
-	r.endLateStreams(before)
-	select {
-	case <-sink.aborted:
-		t.Fatal("the stream was aborted for a change that is not due")
-	default:
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		idle := r.startWatch(Query{Prefix: "other/"})
+		sink, ended := r.startStalledWatch()
+		before := r.getStateCursor()
+		r.setHolder(api.DefaultScope, "alice", "A")
+		<-sink.stalled
+		synctest.Wait() // The idle stream has returned from its first write.
+		r.endLateStreams(before)
+		select {
+		case <-sink.aborted:
+			t.Fatal("the stream was aborted for a change that is not due")
+		default:
+		}
 
-	r.endLateStreams(r.getStateCursor())
-	require.ErrorIs(t, <-ended, errStreamIsSlow)
-	r.setHolder(api.DefaultScope, "bob", "Other/B")
-	idle.waitForHolders(map[string]string{"Other/B": "bob"})
+		r.endLateStreams(r.getStateCursor())
+		require.ErrorIs(t, <-ended, errStreamIsSlow)
+		r.setHolder(api.DefaultScope, "bob", "Other/B")
+		idle.waitForHolders(map[string]string{"Other/B": "bob"})
+	})
 }
 
 func TestASlowStreamEndsByItself(t *testing.T) {

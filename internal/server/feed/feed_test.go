@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -223,15 +224,18 @@ func TestWatchSendsLiveLocksThenChangesOfItsScopeAndPrefix(t *testing.T) {
 	watch.waitForHolders(map[string]string{"MAPS/D\n\ndata: x": "bob"})
 }
 
+// Encodings and batches expire, so the tests that expect them run in virtual time.
 func TestWatchersOfOneTopicShareOneEncoding(t *testing.T) {
-	r := newReplica(t)
-	first, second := r.startWatch(Query{}), r.startWatch(Query{})
-	r.setHolder(api.DefaultScope, "alice", "A")
-	first.waitForHolders(map[string]string{"A": "alice"})
-	second.waitForHolders(map[string]string{"A": "alice"})
-	if first.messages[1] != second.messages[1] {
-		t.Error("the two watchers received different Message values")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		first, second := r.startWatch(Query{}), r.startWatch(Query{})
+		r.setHolder(api.DefaultScope, "alice", "A")
+		first.waitForHolders(map[string]string{"A": "alice"})
+		second.waitForHolders(map[string]string{"A": "alice"})
+		if first.messages[1] != second.messages[1] {
+			t.Error("the two watchers received different Message values")
+		}
+	})
 }
 
 func TestChangesHaveOneRecordPerChangedFile(t *testing.T) {
@@ -391,29 +395,33 @@ func requireSharedMessage(t *testing.T, first, second *subscriber, holderCount i
 }
 
 func TestWatchersWithARecentBacklogShareItsEncoding(t *testing.T) {
-	r := newReplica(t)
-	start := r.getChanges(Query{}).Cursor
-	r.lockInBatches(3, maxMergedFileCount)
-	requireSharedMessage(t, r.startWatch(Query{Cursor: start}), r.startWatch(Query{Cursor: start}), 3*maxMergedFileCount)
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		start := r.getChanges(Query{}).Cursor
+		r.lockInBatches(3, maxMergedFileCount)
+		requireSharedMessage(t, r.startWatch(Query{Cursor: start}), r.startWatch(Query{Cursor: start}), 3*maxMergedFileCount)
+	})
 }
 
 func TestWatchersWithDifferentOldCursorsSharePagesOfTheChangeIndex(t *testing.T) {
-	const fileCount = 3 * pageAlignment
-	leader, follower := newReplica(t), newReplica(t)
-	for range 10 {
-		leader.setHolder(api.DefaultScope, "", "Free")
-	}
-	for _, path := range makePaths("A", fileCount) {
-		leader.setHolder(api.DefaultScope, "alice", path)
-	}
-	follower.installSnapshotOf(leader)
-	requireSharedMessage(t, follower.startWatch(Query{Cursor: "1-1"}), follower.startWatch(Query{Cursor: "1-7"}), fileCount)
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 3 * pageAlignment
+		leader, follower := newReplica(t), newReplica(t)
+		for range 10 {
+			leader.setHolder(api.DefaultScope, "", "Free")
+		}
+		for _, path := range makePaths("A", fileCount) {
+			leader.setHolder(api.DefaultScope, "alice", path)
+		}
+		follower.installSnapshotOf(leader)
+		requireSharedMessage(t, follower.startWatch(Query{Cursor: "1-1"}), follower.startWatch(Query{Cursor: "1-7"}), fileCount)
 
-	first, _, firstErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-2"})
-	second, _, secondErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-3"})
-	if err := errors.Join(firstErr, secondErr); err != nil || first.Envelope.HasMore || first.Records[1] != second.Records[1] {
-		t.Errorf("two replies are incomplete or do not share their second page; error: %v", err)
-	}
+		first, _, firstErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-2"})
+		second, _, secondErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-3"})
+		if err := errors.Join(firstErr, secondErr); err != nil || first.Envelope.HasMore || first.Records[1] != second.Records[1] {
+			t.Errorf("two replies are incomplete or do not share their second page; error: %v", err)
+		}
+	})
 }
 
 func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {
@@ -446,20 +454,22 @@ func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {
 }
 
 func TestHistoryStaysWithinItsBytesAndOlderCursorsReadTheState(t *testing.T) {
-	const capacity, commandCount = 2, 5
-	r := newReplica(t)
-	r.Close()
-	r.Feed = New(r.database, capacity*bytesPerHistoryFile)
-	r.setHolder("default", "")
-	start := r.getChanges(Query{Scope: "default"}).Cursor
-	for index := range commandCount {
-		r.setHolder("default", "alice", fmt.Sprint("file", index))
-		for current := r.history.Load(); current.end != r.getStateCursor(); current = r.history.Load() {
-			<-current.replaced
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, commandCount = 2, 5
+		r := newReplica(t)
+		r.Close()
+		r.Feed = New(r.database, capacity*bytesPerHistoryFile)
+		r.setHolder("default", "")
+		start := r.getChanges(Query{Scope: "default"}).Cursor
+		for index := range commandCount {
+			r.setHolder("default", "alice", fmt.Sprint("file", index))
+			for current := r.history.Load(); current.end != r.getStateCursor(); current = r.history.Load() {
+				<-current.replaced
+			}
 		}
-	}
-	require.Equal(t, capacity, r.history.Load().fileCount)
-	logged, _, _ := r.ListRecentChanges(0)
-	require.Len(t, logged, capacity)
-	require.Len(t, r.getChanges(Query{Scope: "default", Cursor: start}).Records, commandCount)
+		require.Equal(t, capacity, r.history.Load().fileCount)
+		logged, _, _ := r.ListRecentChanges(0)
+		require.Len(t, logged, capacity)
+		require.Len(t, r.getChanges(Query{Scope: "default", Cursor: start}).Records, commandCount)
+	})
 }

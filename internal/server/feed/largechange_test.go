@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -74,39 +75,42 @@ func TestBatchesCoverTheirCursorAndNeverLowerAVersion(t *testing.T) {
 	}
 }
 
+// In real time, a late publisher would send larger batches to meet its deadline.
 func TestStreamsThatJoinOrResumeInsideALargeChangeConverge(t *testing.T) {
-	r := newReplica(t)
-	paths := makePaths("Bulk/", 6*largeChangeFileCount)
-	r.setHolder(api.DefaultScope, "alice", "Map")
-	first := r.startWatch(Query{})
-	// The publisher takes both commands together.
-	r.holdPublisher(func() {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		paths := makePaths("Bulk/", 6*largeChangeFileCount)
+		r.setHolder(api.DefaultScope, "alice", "Map")
+		first := r.startWatch(Query{})
+		// The publisher sleeps after this batch, so it takes the next two commands together.
+		r.setHolder("other", "alice", "Unwatched")
+		synctest.Wait()
 		r.setHolder(api.DefaultScope, "bob", paths...)
 		r.setHolder(api.DefaultScope, "", "Map", paths[0], paths[len(paths)-1], paths[len(paths)/2])
-	})
-	joined := r.startWatch(Query{})
-	expected := newSubscriber(t)
-	expected.applyChanges(r.getChanges(Query{}))
-	first.waitForHolders(expected.holders)
-	joined.waitForHolders(expected.holders)
+		joined := r.startWatch(Query{})
+		expected := newSubscriber(t)
+		expected.applyChanges(r.getChanges(Query{}))
+		first.waitForHolders(expected.holders)
+		joined.waitForHolders(expected.holders)
 
-	first.mutex.Lock()
-	messages := slices.Clone(first.messages)
-	first.mutex.Unlock()
-	require.Contains(t, string(messages[1].Text), `"Map"`)
-	for _, message := range messages {
-		require.LessOrEqual(t, bytes.Count(message.Text, []byte(`"path"`)), largeChangeFileCount+4)
-	}
-	for count := 1; count < len(messages); count++ {
-		resumed := newSubscriber(t)
-		for _, message := range messages[:count] {
-			require.NoError(t, resumed.SendMessage(message))
+		first.mutex.Lock()
+		messages := slices.Clone(first.messages)
+		first.mutex.Unlock()
+		require.Contains(t, string(messages[1].Text), `"Map"`)
+		for _, message := range messages {
+			require.LessOrEqual(t, bytes.Count(message.Text, []byte(`"path"`)), largeChangeFileCount+4)
 		}
-		clear(resumed.versions) // A new stream may repeat older versions.
-		query := Query{Repository: testRepository, Cursor: resumed.cursor}
-		go func() { resumed.ended <- r.Watch(t.Context(), query, resumed) }()
-		resumed.waitForHolders(expected.holders)
-	}
+		for count := 1; count < len(messages); count++ {
+			resumed := newSubscriber(t)
+			for _, message := range messages[:count] {
+				require.NoError(t, resumed.SendMessage(message))
+			}
+			clear(resumed.versions) // A new stream may repeat older versions.
+			query := Query{Repository: testRepository, Cursor: resumed.cursor}
+			go func() { resumed.ended <- r.Watch(t.Context(), query, resumed) }()
+			resumed.waitForHolders(expected.holders)
+		}
+	})
 }
 
 func TestWatchThatStartsInsideALargeChangeKeepsItsCursorAndGetsNoReleasedLock(t *testing.T) {
@@ -142,24 +146,6 @@ func TestWatchThatStartsInsideALargeChangeKeepsItsCursorAndGetsNoReleasedLock(t 
 		_, hasReleasedFile := resumed.versions[paths[0]]
 		resumed.mutex.Unlock()
 		require.False(t, hasReleasedFile, "a stream from %s repeats a lock that ended before the watch", position)
-	}
-}
-
-// holdPublisher blocks the publisher between two batches until change returns.
-func (r *replica) holdPublisher(change func()) {
-	for {
-		r.mutex.Lock()
-		previous := r.history.Load()
-		r.setHolder("other", "alice", "Unwatched")
-		select {
-		case <-previous.replaced:
-			defer r.mutex.Unlock()
-			change()
-			return
-		case <-time.After(time.Second):
-			// The publisher may need the mutex to finish the batch that made previous.
-			r.mutex.Unlock()
-		}
 	}
 }
 
