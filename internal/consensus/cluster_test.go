@@ -25,6 +25,10 @@ import (
 
 const testTimeout = 2 * time.Minute
 
+// clusterSlots limits the clusters that share this process. If their TLS handshakes together need more CPU time than
+// the process gets within a dial's timeout, all dials fail and are repeated for as long as the clusters run.
+var clusterSlots = make(chan struct{}, 4)
+
 type replica struct {
 	config     consensus.Config
 	peerConfig peer.Config
@@ -45,6 +49,8 @@ type cluster struct {
 
 // newCluster prepares a replica for each name, and starts none.
 func newCluster(t testing.TB, names ...string) *cluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	c := &cluster{t: t, replicas: map[string]*replica{}, links: map[[2]string]*netem.Link{}}
 	authority := peertest.NewCluster(t)
 	var seeds []peer.Address

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,8 +75,16 @@ func TestSnapshotOfANewLeaderSupersedesARunningTransfer(t *testing.T) {
 	}
 	c.startReplicas("c")
 	c.waitUntil("a transfer has begun", func() bool { return transferCount.Load() > 0 })
-	// The longer round trip moves leadership to the other voter.
-	c.setRoundTrip(c.waitUntilReady("a", "b"), "c", 200*time.Millisecond)
+	func() {
+		// A stalled apply moves leadership to the other voter. A longer round trip would not while that voter's process pauses.
+		leader := c.waitUntilReady("a", "b")
+		c.replicas[leader].ledger.applyMutex.Lock()
+		defer c.replicas[leader].ledger.applyMutex.Unlock()
+		c.waitUntil("a second transfer has begun", func() bool {
+			c.proposeCommand(c.newContext(), c.getNode(leader), c.newCommand())
+			return transferCount.Load() > 1
+		})
+	}()
 	c.commitCommands("c", 1)
 	c.requireEqualLedgers()
 }
