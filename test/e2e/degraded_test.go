@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/admin/devcluster"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/testcluster"
 )
@@ -20,6 +23,27 @@ func startClusterWithDiskFaults(t *testing.T) (*testcluster.Cluster, testcluster
 	t.Helper()
 	disks := testcluster.DiskFaults{Directory: t.TempDir()}
 	return testcluster.Start(t, testcluster.Options{GetEnvironment: disks.GetEnvironment}), disks
+}
+
+// observeWhileDegraded returns after the first call of observe during all of which replica was degraded for reason.
+// Degradation is relative to the other voters, so it ends whenever the machine delays them too. A replica logs each
+// change before its status shows it.
+func observeWhileDegraded(t *testing.T, replica *devcluster.Replica, reason string, observe func(index int)) {
+	t.Helper()
+	listChanges := func() []string {
+		return regexp.MustCompile(`this replica is (no longer )?degraded.*`).FindAllString(replica.ReadLog(), -1)
+	}
+	observationCount := 0
+	testcluster.WaitUntil(t, "the replica stays degraded during an observation", func() bool {
+		changes := listChanges()
+		if len(changes) == 0 || !strings.Contains(changes[len(changes)-1], reason) {
+			return false
+		}
+		waitForUnreadyReason(t, replica.URL+"/readyz?quorum", reason)
+		observe(observationCount)
+		observationCount++
+		return len(listChanges()) == len(changes)
+	})
 }
 
 func TestDegradedLeaderNamesItsCauseAndItsOfficeFailsOver(t *testing.T) {
@@ -51,12 +75,24 @@ func TestDegradedLeaderNamesItsCauseAndItsOfficeFailsOver(t *testing.T) {
 			waitForStatus(t, leader.URL+"/readyz", http.StatusOK)
 			testcluster.WaitUntil(t, "another replica leads", func() bool { return cluster.WaitForLeader(other) != leader.Name })
 			require.Contains(t, leader.ReadLog(), expectedReason)
-			require.EqualValues(t, 1, cluster.ReadMetric(leader.Name, `causal_replica_is_degraded{cause="`+cause+`"}`))
 			require.Positive(t, cluster.ReadMetric(leader.Name, "causal_log_sync_duration_seconds_count"))
 			require.Positive(t, cluster.ReadMetric(leader.Name, "causal_raft_loop_delay_seconds_count"))
-			bob.RunExpectingFailure(expectedReason, "git", "lfs", "lock", skyPath)
+			var gauge float64
+			var stockOutput string
+			var stockErr, markerErr error
+			observeWhileDegraded(t, leader, expectedReason, func(index int) {
+				markerPath := carol.GetPath(".git/causal/degraded-replica")
+				require.NoError(t, os.RemoveAll(markerPath))
+				gauge = cluster.ReadMetric(leader.Name, `causal_replica_is_degraded{cause="`+cause+`"}`)
+				stockOutput, stockErr = bob.TryRun("git", "lfs", "lock", fmt.Sprint("Maps/Bob", index, ".umap"))
+				carol.RunGit("causal", "lock", fmt.Sprint("Maps/Carol", index, ".umap"))
+				_, markerErr = os.Stat(markerPath)
+			})
+			require.EqualValues(t, 1, gauge)
+			require.Error(t, stockErr)
+			require.Contains(t, stockOutput, expectedReason)
+			require.NoError(t, markerErr)
 			carol.RunGit("causal", "lock", skyPath)
-			require.FileExists(t, carol.GetPath(".git/causal/degraded-replica"))
 			carol.WriteFile(skyPath, "dusk")
 			carol.RunGit("causal", "submit", "-m", "Edit the sky")
 
