@@ -69,6 +69,10 @@ In the traces, the log's workers hardly ever wait over 4 ms for a Go processor. 
 The large release has its reply after 0.6 s, and reaches the watchers 0.3 s later. Its two bulk transfers and the final command take 0.23 s on the links. In one process on a busy machine, the
 evaluation took 0.1 s, the pacing of its 700 kB 0.06 s and the preparation 0.05 s. Reaching 0.5 s needs a release command that does not repeat each record and the reply.
 
+One CPU profile of `BenchmarkLocks/lock_and_release_10000_files`, 30 iterations on an overloaded machine, showed no local fix. A release of 10,000 files took 55 ms of CPU time in its request:
+15 to end the locks, 10 to find them, 6 to build the command, 5 to write the reply, and the rest in smaller parts. Preparing a stage took 20 ms, as the mean of locks and releases.
+At twice the files, a request without any CPU time would save about 0.11 s of an excess of 0.33 to 0.47 s. Nothing was changed.
+
 ## What failed, or was not built
 
 | Option | Result |
@@ -76,6 +80,6 @@ evaluation took 0.1 s, the pacing of its 700 kB 0.06 s and the preparation 0.05 
 | The feed publishes a large change at once, in batches of 4,000 | 328, 334 and 433 ms from the reply, against 300 to 353. Dropped. With 18 watchers it is 182 ms, so the fan-out or the driver is the limit, not the pauses |
 | 16 processors instead of 32 | p99 143 ms in one run |
 | A higher kernel priority for the log's threads | Not built. It needs `RLIMIT_NICE`, which the test machine refuses to raise. It is the next thing to try, with `LimitNICE` in the unit |
-| Two processes | **Not built**, although the p99 is above 100 ms. Collections are 1 to 2 ms of it, so that design gains only with cores or a priority of its own |
+| Two processes | [Built in the benchmark](two-processes.md), as an approximation. Collections are 1 to 2 ms of the p99, so that design gains only with cores or a priority of its own |
 
 The wrong guess was that the earlier hold on short transfers worked under `mixed`. Its simulation had no small objects.
