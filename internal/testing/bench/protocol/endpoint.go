@@ -318,7 +318,7 @@ func decompressBody(response *http.Response) (io.Reader, error) {
 	if response.Header.Get("Content-Encoding") != "gzip" {
 		return response.Body, nil
 	}
-	return newSegmentReader(response.Body)
+	return newGzipReader(response.Body)
 }
 
 // parseRefusal decodes an error reply. Other Git LFS servers send no code, and Git routes send text.

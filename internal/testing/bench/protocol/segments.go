@@ -13,12 +13,14 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
 
 	"causal.example/causal/client"
 )
 
 const (
-	gzipHeaderSize = 10
+	// segmentedHeader is the gzip header of package gzipsegment. That of the server's other streams names a compression level.
+	segmentedHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 	// finalBlock is an empty DEFLATE block with the final bit set.
 	finalBlock = "\x03\x00"
 	// segmentCacheGenerationBytes holds several lists of all locks at the scale "studio".
@@ -37,9 +39,14 @@ type segmentReader struct {
 	checksum, textSize uint32
 }
 
-func newSegmentReader(stream io.Reader) (io.Reader, error) {
-	if _, err := io.CopyN(io.Discard, stream, gzipHeaderSize); err != nil {
+// newGzipReader returns a segmentReader, or an ordinary reader if stream does not start with segmentedHeader.
+func newGzipReader(stream io.Reader) (io.Reader, error) {
+	header := make([]byte, len(segmentedHeader))
+	if _, err := io.ReadFull(stream, header); err != nil {
 		return nil, err
+	}
+	if string(header) != segmentedHeader {
+		return gzip.NewReader(io.MultiReader(bytes.NewReader(header), stream))
 	}
 	segments := bufio.NewScanner(stream)
 	segments.Buffer(nil, client.MaxReplySize)

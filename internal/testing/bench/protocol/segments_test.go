@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"compress/gzip"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +29,7 @@ func TestSegmentReaderReturnsTheTextAndRejectsDamage(t *testing.T) {
 	require.Equal(t, len(texts)+1, bytes.Count(stream.Bytes(), flushMarker))
 
 	readAll := func(compressed []byte) ([]byte, error) {
-		reader, err := newSegmentReader(iotest.HalfReader(bytes.NewReader(compressed)))
+		reader, err := newGzipReader(iotest.HalfReader(bytes.NewReader(compressed)))
 		require.NoError(t, err)
 		return io.ReadAll(reader)
 	}
@@ -41,4 +42,20 @@ func TestSegmentReaderReturnsTheTextAndRejectsDamage(t *testing.T) {
 	stream.Bytes()[100] ^= 1
 	_, err = readAll(stream.Bytes())
 	require.Error(t, err, "a changed byte")
+}
+
+func TestGzipReaderDecompressesAStreamWithoutSegments(t *testing.T) {
+	expectedText := bytes.Repeat([]byte("refs/heads/main"), 10_000)
+	var stream bytes.Buffer
+	writer, err := gzip.NewWriterLevel(&stream, gzip.BestSpeed)
+	require.NoError(t, err)
+	_, err = writer.Write(expectedText)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+
+	reader, err := newGzipReader(iotest.HalfReader(&stream))
+	require.NoError(t, err)
+	text, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, expectedText, text)
 }
