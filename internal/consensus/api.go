@@ -63,6 +63,9 @@ const (
 	RoleCache  = core.RoleCache
 )
 
+// MaxVoters is the limit on the voters of a cluster.
+const MaxVoters = core.MaxVoters
+
 // DegradationCauses lists every Degradation.Cause.
 var DegradationCauses = core.Causes
 

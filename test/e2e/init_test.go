@@ -143,7 +143,7 @@ func TestInvalidCommandLinesNameTheirCause(t *testing.T) {
 		"plain text":               {"init", "cluster", "a=127.0.0.1:1", "--listen", ":7400"},
 		"as in a-b=66ms":           {"dev", "--rtt", "a-b=66"},
 		"unknown replica":          {"dev", "--rtt", "a-z=66ms"},
-		"1 to 9 replicas":          {"dev", "--replicas", "10"},
+		"1 to 7 replicas":          {"dev", "--replicas", "8"},
 		"base port 65500":          {"dev", "--base-port", "65500"},
 		"read the configuration":   {"serve"},
 		"set CAUSAL_TOKEN":         {"user", "list"},

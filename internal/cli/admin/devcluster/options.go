@@ -18,8 +18,8 @@ const (
 	DefaultCacheSize = 1 << 30
 	// MaxReplicaCount is the limit on replicas of all roles together.
 	MaxReplicaCount = 36
-	// MaxVoterCount keeps all voters on 127.0.0.1.
-	MaxVoterCount = replicasPerHost
+	// MaxVoterCount is that of any cluster, and keeps all voters on 127.0.0.1.
+	MaxVoterCount = min(consensus.MaxVoters, replicasPerHost)
 	// MaxProxiedReplicaCount is the number of leading replicas whose links can have proxies.
 	MaxProxiedReplicaCount = 6
 	// MaxRoundTrip is the limit on a link's round-trip time.
