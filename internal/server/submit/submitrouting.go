@@ -106,12 +106,18 @@ func (s *Service) RouteSubmit(ctx context.Context, request evaluation.Request, i
 	}
 	s.Logger.Warn("running a submit that the leader did not confirm", "repository", request.Repository, "leader", leader.Name)
 	messages, err := s.runSubmit(ctx, request, input, options, true)
-	// A submit that has landed adds nothing, so a conflict proves that it has not. Other errors may precede that check.
-	if code := api.GetCode(err); err == nil || fenceErr == nil && code != "" && code.GetHTTPStatus() == http.StatusConflict {
+	if err == nil || fenceErr == nil && provesUnlanded(err) {
 		return messages, err
 	}
 	s.Logger.Warn("a submit that the leader did not confirm failed here too", "repository", request.Repository, "error", err)
 	return nil, unknown
+}
+
+// provesUnlanded reports whether a submit that has landed cannot get err. Such a submit adds nothing, so it has no
+// conflict and no refused file. Other errors may precede that check.
+func provesUnlanded(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	return isRefusal && (refusal.Code.GetHTTPStatus() == http.StatusConflict || refusal.Path != "")
 }
 
 func (s *Service) spoolPack(name string, pack io.Reader) (*gitstore.Spool, error) {

@@ -2,6 +2,8 @@ package submit_test
 
 import (
 	"context"
+	"fmt"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -44,6 +46,23 @@ func TestSubmitThatAStoppingLeaderRefusesRunsAtItsOwnReplica(t *testing.T) {
 	_, err = follower.PushCommit(t.Context(), "alice", api.SubmitRefPrefix+"main", tip)
 	require.NoError(t, err)
 	require.Equal(t, tip, replica.GetTip(refname.DefaultBranch))
+}
+
+// The follower's peer address of the leader has a server without TLS, so the forwarded submit fails and gets no reply.
+func TestUnconfirmedSubmitWithAMissingLFSObjectIsRefused(t *testing.T) {
+	t.Parallel()
+	leader, base := repotest.StartSeededReplica(t, repotest.ContentsByPath{"code.txt": "first\n"})
+	server := httptest.NewServer(nil)
+	defer server.Close()
+	follower := newFollower(leader, submit.DefaultForwardTimeout)
+	follower.Receiver.Submits.GetStatus().Members[0].Address = server.Listener.Addr().String()
+	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%064x\nsize 100\n", 1)
+	tip := follower.BuildCommit(base, map[string]string{"Harbor.umap": pointer})
+
+	_, err := follower.PushCommit(t.Context(), "alice", api.SubmitRefPrefix+"main", tip)
+
+	require.Equal(t, api.CodeMissingObject, api.GetCode(err), err)
+	require.Equal(t, base, leader.GetTip(refname.DefaultBranch))
 }
 
 // The leader's copy hangs in its sequencer, where the end of its request does not stop it. It resumes after the
