@@ -79,18 +79,33 @@ func (w Worktree) ListSpellings(paths []string) []string {
 		if err != nil {
 			return // The caller's access to one of paths reports it.
 		}
-		children, _ := directory.ReadDir(0)
+		names, _ := directory.Readdirnames(0)
 		_ = directory.Close()
-		for _, child := range children {
-			key := keyPrefix + string(filekey.FromPath(child.Name()))
-			if isNamed[key] {
-				spellings = append(spellings, prefix+child.Name())
+		key := []byte(keyPrefix)
+		for _, name := range names {
+			key = appendKey(key[:len(keyPrefix)], name)
+			if isNamed[string(key)] {
+				spellings = append(spellings, prefix+name)
 			}
-			if isParent[key] && child.IsDir() {
-				visitDirectory(prefix+child.Name()+"/", key+"/")
+			if !isParent[string(key)] {
+				continue
+			}
+			if info, err := os.Lstat(w.getFilePath(prefix + name)); err == nil && info.IsDir() {
+				visitDirectory(prefix+name+"/", string(key)+"/")
 			}
 		}
 	}
 	visitDirectory("", "")
 	return sliceutil.ListDistinct(spellings)
+}
+
+// appendKey appends filekey.FromPath(name) to buffer, without an allocation for a usual name. A directory can have 20,000.
+func appendKey(buffer []byte, name string) []byte {
+	if !filekey.IsASCII(name) || strings.Contains(name, `\`) {
+		return append(buffer, filekey.FromPath(name)...)
+	}
+	for position := range len(name) {
+		buffer = append(buffer, filekey.LowerASCII(name[position]))
+	}
+	return buffer
 }
