@@ -175,9 +175,29 @@ func (d *treeDiff) compareDirectory(prefix string, entries []Entry, tree oid.ID)
 	return err
 }
 
+// isStagedVersion reports whether entry, which is below prefix, stages exactly the file child of that directory.
+func isStagedVersion(entry *Entry, prefix string, child object.TreeEntry) bool {
+	return entry.ID == child.ID && entry.Mode == child.Mode && child.Mode != object.ModeTree && entry.Stage == 0 && !entry.IntentToAdd &&
+		entry.Path[len(prefix):] == string(child.Name)
+}
+
 func (d *treeDiff) compareChildren(prefix string, entries []Entry, tree oid.ID) error {
-	children, err := ReadChildren(d.readTree, prefix, tree)
-	for err == nil && len(entries)+len(children) > 0 {
+	content, err := readTreeContent(d.readTree, tree)
+	// children has the next child of tree, unless none remains.
+	var children []Entry
+	for err == nil && len(entries)+len(children)+len(content) > 0 {
+		if len(children) == 0 && len(content) > 0 {
+			child, length, parseError := object.ParseTreeEntry(content)
+			if parseError != nil {
+				return parseError
+			}
+			// Most children of a wide directory are unchanged files, which need no path.
+			if content = content[length:]; len(entries) > 0 && isStagedVersion(&entries[0], prefix, child) {
+				entries = entries[1:]
+				continue
+			}
+			children = []Entry{newChildEntry(prefix, child)}
+		}
 		// path is the next child of either side. That of a directory ends with "/", which gives both sides the same order.
 		var path string
 		if len(entries) > 0 {

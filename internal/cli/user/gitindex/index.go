@@ -138,22 +138,30 @@ func (x *Index) Expand(paths []string, readTree TreeReader) (*Index, error) {
 
 // ReadChildren returns the entries of tree as a sparse index would have them. prefix is "" or ends with "/".
 func ReadChildren(readTree TreeReader, prefix string, tree oid.ID) (children []Entry, _ error) {
-	if tree.IsZero() || tree == object.EmptyTreeID {
-		return nil, nil
-	}
-	content, err := readTree(tree)
+	content, err := readTreeContent(readTree, tree)
 	for err == nil && len(content) > 0 {
 		child, length, parseError := object.ParseTreeEntry(content)
 		if parseError != nil {
 			return nil, parseError
 		}
-		path := prefix + string(child.Name)
-		if child.Mode == object.ModeTree {
-			path += "/"
-		}
-		children, content = append(children, Entry{Path: path, Mode: child.Mode, ID: child.ID, SkipWorktree: true}), content[length:]
+		children, content = append(children, newChildEntry(prefix, child)), content[length:]
 	}
 	return children, err
+}
+
+func readTreeContent(readTree TreeReader, tree oid.ID) ([]byte, error) {
+	if tree.IsZero() || tree == object.EmptyTreeID {
+		return nil, nil
+	}
+	return readTree(tree)
+}
+
+func newChildEntry(prefix string, child object.TreeEntry) Entry {
+	path := prefix + string(child.Name)
+	if child.Mode == object.ModeTree {
+		path += "/"
+	}
+	return Entry{Path: path, Mode: child.Mode, ID: child.ID, SkipWorktree: true}
 }
 
 // Replace returns the index in which each path of edits has exactly those of edits that have a mode.
