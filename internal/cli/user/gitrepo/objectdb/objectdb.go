@@ -40,7 +40,8 @@ type DB struct {
 	packs           packSet
 	fetch           FetchFunc
 	// commits caches decoded commits by id.
-	commits sync.Map
+	commits   sync.Map
+	wideTrees wideTreeCache
 }
 
 // Open returns the database in directory. It reads nothing yet. fetch is nil unless the clone is partial.
@@ -116,7 +117,16 @@ func (db *DB) Read(id oid.ID, expectedType object.Type) ([]byte, error) {
 func (db *DB) ReadBlob(id oid.ID) ([]byte, error) { return db.Read(id, object.TypeBlob) }
 
 // ReadTree is Read for a tree.
-func (db *DB) ReadTree(id oid.ID) ([]byte, error) { return db.Read(id, object.TypeTree) }
+func (db *DB) ReadTree(id oid.ID) ([]byte, error) {
+	if content := db.wideTrees.find(id); content != nil {
+		return content, nil
+	}
+	content, err := db.Read(id, object.TypeTree)
+	if err == nil {
+		db.wideTrees.add(id, content)
+	}
+	return content, err
+}
 
 // ReadBlobPrefix returns the first length bytes of a blob, or all of a shorter one, and the blob's size.
 func (db *DB) ReadBlobPrefix(id oid.ID, length int64) (prefix []byte, size int64, err error) {
