@@ -256,16 +256,21 @@ func selectFlag(isSet bool, flag uint16) uint16 {
 
 func appendEntry(content []byte, entry *Entry, version uint32, previousPath string) []byte {
 	start, stat := len(content), &entry.Stat
-	for _, field := range [...]uint32{
-		stat.Changed.Seconds, stat.Changed.Nanoseconds, stat.Modified.Seconds, stat.Modified.Nanoseconds,
-		stat.Device, stat.Inode, uint32(entry.Mode), stat.UserID, stat.GroupID, stat.Size,
-	} {
-		content = binary.BigEndian.AppendUint32(content, field)
+	content = slices.Grow(content, fixedSize)[:start+fixedSize]
+	fixed := (*[fixedSize]byte)(content[start:])
+	putPair := func(offset int, first, second uint32) {
+		binary.BigEndian.PutUint64(fixed[offset:], uint64(first)<<32|uint64(second))
 	}
+	putPair(0, stat.Changed.Seconds, stat.Changed.Nanoseconds)
+	putPair(8, stat.Modified.Seconds, stat.Modified.Nanoseconds)
+	putPair(16, stat.Device, stat.Inode)
+	putPair(24, uint32(entry.Mode), stat.UserID)
+	putPair(32, stat.GroupID, stat.Size)
+	*(*oid.ID)(fixed[idOffset:]) = entry.ID
 	extended := selectFlag(entry.SkipWorktree, skipWorktreeFlag) | selectFlag(entry.IntentToAdd, intentToAddFlag)
 	flags := selectFlag(entry.AssumeUnchanged, assumeUnchangedFlag) | selectFlag(extended != 0, extendedFlag) |
 		uint16(entry.Stage)<<stageShift | uint16(min(len(entry.Path), maxNameLength))
-	content = binary.BigEndian.AppendUint16(append(content, entry.ID[:]...), flags)
+	binary.BigEndian.PutUint16(fixed[flagsOffset:], flags)
 	if extended != 0 {
 		content = binary.BigEndian.AppendUint16(content, extended)
 	}
