@@ -29,6 +29,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 			return nil
 		},
 		RunE: invocation.WithResult(a, renderLock, func(ctx context.Context, clone *workspace.Workspace, paths []string) (locking.LockResult, error) {
+			invocation.DelayFirstCollection()
 			options.Paths = paths
 			if includesRelated {
 				options.Related = commandline.RelatedIncluded

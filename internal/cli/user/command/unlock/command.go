@@ -25,6 +25,7 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 			return nil
 		},
 		RunE: invocation.WithResult(a, renderUnlock, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
+			invocation.DelayFirstCollection()
 			options.Paths = paths
 			return newUnlocker(clone.Repo, clone.Server, clone.Store, clone.Reporter).Unlock(ctx, options)
 		}),
