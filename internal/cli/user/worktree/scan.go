@@ -83,7 +83,7 @@ func (w Worktree) ListSpellings(paths []string) []string {
 		_ = directory.Close()
 		key := []byte(keyPrefix)
 		for _, name := range names {
-			key = appendKey(key[:len(keyPrefix)], name)
+			key = filekey.AppendKey(key[:len(keyPrefix)], []byte(name))
 			if isNamed[string(key)] {
 				spellings = append(spellings, prefix+name)
 			}
@@ -97,15 +97,4 @@ func (w Worktree) ListSpellings(paths []string) []string {
 	}
 	visitDirectory("", "")
 	return sliceutil.ListDistinct(spellings)
-}
-
-// appendKey appends filekey.FromPath(name) to buffer, without an allocation for a usual name. A directory can have 20,000.
-func appendKey(buffer []byte, name string) []byte {
-	if !filekey.IsASCII(name) || strings.Contains(name, `\`) {
-		return append(buffer, filekey.FromPath(name)...)
-	}
-	for position := range len(name) {
-		buffer = append(buffer, filekey.LowerASCII(name[position]))
-	}
-	return buffer
 }

@@ -38,9 +38,8 @@ func New(objects *objectdb.DB) *Store { return &Store{objects: objects} }
 
 // tree is a decoded tree object.
 type tree struct {
-	entries []object.TreeEntry
-	// getIndexesByKey maps a name's key to the indexes of its entries.
-	getIndexesByKey func() map[filekey.Key][]int
+	entries     []object.TreeEntry
+	getKeyTable func() keyTable
 }
 
 // findExact returns the entry called name, or a zero one.
@@ -88,14 +87,7 @@ func (s *Store) decodeTree(id oid.ID) (*tree, error) {
 		}
 		decoded.entries, content = append(decoded.entries, entry), content[length:]
 	}
-	decoded.getIndexesByKey = sync.OnceValue(func() map[filekey.Key][]int {
-		indexes := make(map[filekey.Key][]int, len(decoded.entries))
-		for index, entry := range decoded.entries {
-			key := filekey.FromPath(string(entry.Name))
-			indexes[key] = append(indexes[key], index)
-		}
-		return indexes
-	})
+	decoded.getKeyTable = sync.OnceValue(func() keyTable { return newKeyTable(decoded.entries) })
 	return decoded, nil
 }
 
@@ -214,8 +206,8 @@ func (s *Store) FindEntries(root oid.ID, filePath string) ([]File, error) {
 			if err != nil {
 				return nil, err
 			}
-			for _, index := range decoded.getIndexesByKey()[filekey.FromPath(name)] {
-				children = append(children, NewChild(parent, decoded.entries[index]))
+			for _, entry := range decoded.getKeyTable().findEntries(filekey.FromPath(name)) {
+				children = append(children, NewChild(parent, entry))
 			}
 		}
 		matches = children
@@ -237,8 +229,8 @@ func (s *Store) ListSidecars(commit oid.ID, ownerPath string) ([]File, error) {
 	var sidecars []File
 	if groupKeys := filekey.ListGroupKeys(filekey.FromPath(name)); groupKeys[0] == filekey.FromPath(name) {
 		for _, key := range groupKeys[1:] {
-			for _, index := range decoded.getIndexesByKey()[key] {
-				if entry := decoded.entries[index]; entry.Mode.IsBlob() {
+			for _, entry := range decoded.getKeyTable().findEntries(key) {
+				if entry.Mode.IsBlob() {
 					sidecars = append(sidecars, NewChild(directory, entry))
 				}
 			}
