@@ -3,10 +3,15 @@ package artist_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -134,4 +139,39 @@ func TestPullKeepsAnEditThatDirectlyFollowsAModeChange(t *testing.T) {
 			alice.expectFile(harbor, "harbor v2")
 		})
 	}
+}
+
+// The proxy delays the direct push until its files have become read-only. It fails that, and the "git push" that follows.
+func TestFailedPushUndoesTheModeChangesThatOverlapIt(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile(newAsset, "barrel v0")
+	isReadOnly := func(path string) bool {
+		info, err := os.Stat(alice.GetPath(path))
+		return err == nil && info.Mode()&0o222 == 0
+	}
+	var firstPush sync.Once
+	var hasOverlapped atomic.Bool
+	studio.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if !strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			replica.ServeHTTP(writer, request)
+			return
+		}
+		firstPush.Do(func() {
+			hasOverlapped.Store(assert.Eventually(t, func() bool { return isReadOnly(harbor) && isReadOnly(newAsset) }, time.Minute, 10*time.Millisecond))
+		})
+		http.Error(writer, "the proxy refuses pushes", http.StatusForbidden)
+	})
+
+	_, err := alice.TryRun("git", "causal", "submit", "-m", "Edit", harbor, newAsset)
+
+	require.Error(t, err)
+	require.True(t, hasOverlapped.Load())
+	alice.expectWritable(harbor, newAsset)
+	alice.goOnline()
+	alice.runCausal("submit")
+	alice.expectWritable()
+	studio.expectLocks()
 }

@@ -28,6 +28,7 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/oid"
 )
 
 // facts describe a tracked regular file.
@@ -87,12 +88,18 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 		}
 		return turnOff(ctx, repo)
 	}
+	return correctModes(ctx, repo, nil, oid.Zero)
+}
+
+// correctModes ignores the locks of the sorted predictedReleases. It takes predictedBase, unless that is zero, for the newest pushed
+// ancestor of HEAD. The next call checks both predictions.
+func correctModes(ctx context.Context, repo *gitrepo.Repository, predictedReleases []string, predictedBase oid.ID) error {
 	return updateRecord(ctx, repo, func(current *record) error {
 		heldPaths, err := repo.ListHeldPaths()
 		if err != nil {
 			return err
 		}
-		heldPaths = sliceutil.ListDistinct(heldPaths)
+		heldPaths = subtract(sliceutil.ListDistinct(heldPaths), predictedReleases)
 		grantedPaths, releasedPaths := subtract(heldPaths, current.Held), subtract(current.Held, heldPaths)
 		if repo.Index.IsDecoded() {
 			// A copy or a restored backup can replace a file that was already held.
@@ -113,10 +120,10 @@ func Correct(ctx context.Context, repo *gitrepo.Repository) error {
 		if snapshotError == nil && len(releasedPaths) == 0 && !repo.Index.IsDecoded() || !snapshot.AllowsOptionalLocks() {
 			return nil
 		}
-		isChanged, err := correctChangedEntries(ctx, repo, current)
-		if isChanged && err == nil {
+		isChanged, err := correctChangedEntries(ctx, repo, current, predictedBase)
+		if isChanged && err == nil && predictedBase.IsZero() {
 			// The refresh has written the index. Taking its snapshot now saves the next command from decoding two.
-			_, err = correctChangedEntries(ctx, repo, current)
+			_, err = correctChangedEntries(ctx, repo, current, predictedBase)
 		}
 		return err
 	})
@@ -152,10 +159,10 @@ func prepareOperation(ctx context.Context, repo *gitrepo.Repository, changedPath
 }
 
 // correctChangedEntries applies the rule to the entries that differ from the snapshot, and to those of current. It reports whether a mode changed.
-func correctChangedEntries(ctx context.Context, repo *gitrepo.Repository, current *record) (isChanged bool, _ error) {
+func correctChangedEntries(ctx context.Context, repo *gitrepo.Repository, current *record, predictedBase oid.ID) (isChanged bool, _ error) {
 	tree, paths := repo.GetWorktree(), slices.Concat(current.Pending, slices.Collect(maps.Keys(current.Opened)))
 	if tree.IsIndexLink(snapshotName) {
-		return applyRule(ctx, repo, current, paths, false)
+		return applyRule(ctx, repo, current, predictedBase, paths, false)
 	}
 	previous, err := repo.Index.ReadVersion(getSnapshotPath(repo))
 	if err != nil {
@@ -171,7 +178,7 @@ func correctChangedEntries(ctx context.Context, repo *gitrepo.Repository, curren
 		if hasNewAttributes {
 			changedPaths, _ = listChangedEntries(nil, index.Entries)
 		}
-		isChanged, err = applyRule(ctx, repo, current, append(paths, changedPaths...), hasNewAttributes && len(previous.Entries) > 0)
+		isChanged, err = applyRule(ctx, repo, current, predictedBase, append(paths, changedPaths...), hasNewAttributes && len(previous.Entries) > 0)
 		return err
 	})
 	return isChanged, err
@@ -197,10 +204,12 @@ func listChangedEntries(previous, entries []gitindex.Entry) (paths []string, has
 	return paths, hasNewAttributes || slices.ContainsFunc(previous, func(entry gitindex.Entry) bool { return isAttributes(&entry) })
 }
 
-// applyRule corrects the modes of paths, and stores in current.Pending those that it leaves writable for an edit.
+// applyRule corrects the modes of paths, and stores in current.Pending those that it leaves writable for an edit, or makes read-only for predictedBase.
 // With resetsUnmanaged it makes mergeable files writable, since earlier attributes may have made them read-only.
-func applyRule(ctx context.Context, repo *gitrepo.Repository, current *record, paths []string, resetsUnmanaged bool) (isChanged bool, _ error) {
-	isReadOnly, factsByPath, err := readFacts(ctx, repo, current, sliceutil.ListDistinct(paths), resetsUnmanaged)
+func applyRule(
+	ctx context.Context, repo *gitrepo.Repository, current *record, predictedBase oid.ID, paths []string, resetsUnmanaged bool,
+) (isChanged bool, _ error) {
+	isReadOnly, factsByPath, err := readFacts(ctx, repo, current, predictedBase, sliceutil.ListDistinct(paths), resetsUnmanaged)
 	if err != nil {
 		return false, err
 	}
@@ -216,6 +225,10 @@ func applyRule(ctx context.Context, repo *gitrepo.Repository, current *record, p
 			pendingPaths = append(pendingPaths, path)
 		}
 	}
+	if !predictedBase.IsZero() {
+		pendingPaths = append(pendingPaths, readOnlyPaths...)
+		current.Pending = append(current.Pending, readOnlyPaths...)
+	}
 	editedPaths, err := changeModes(ctx, repo, readOnlyPaths, writablePaths)
 	if err == nil {
 		current.Pending = slices.Concat(pendingPaths, editedPaths)
@@ -226,7 +239,7 @@ func applyRule(ctx context.Context, repo *gitrepo.Repository, current *record, p
 // readFacts describes those of paths that are tracked regular files, and removes the outdated elements of current.Opened.
 // It omits a read-only file that has no reason to be writable, unless keepsAll is set.
 func readFacts(
-	ctx context.Context, repo *gitrepo.Repository, current *record, paths []string, keepsAll bool,
+	ctx context.Context, repo *gitrepo.Repository, current *record, predictedBase oid.ID, paths []string, keepsAll bool,
 ) (isReadOnly map[string]bool, factsByPath map[string]facts, _ error) {
 	if paths = slices.DeleteFunc(paths, func(path string) bool { return filekey.GetGroupPath(path) != path }); len(paths) == 0 {
 		return nil, nil, nil
@@ -235,7 +248,7 @@ func readFacts(
 	if err != nil {
 		return nil, nil, err
 	}
-	isUnpushed, err := findUnpushedEntries(ctx, repo, index)
+	isUnpushed, err := findUnpushedEntries(ctx, repo, index, predictedBase)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -275,11 +288,12 @@ func readFacts(
 	return isReadOnly, factsByPath, err
 }
 
-// findUnpushedEntries returns the paths at which index has a conflict, or differs from the newest pushed ancestor of HEAD.
-func findUnpushedEntries(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index) (map[string]bool, error) {
-	base, err := history.FindBaseRevision(ctx, repo)
-	if err != nil {
-		return nil, err
+// findUnpushedEntries returns the paths at which index has a conflict, or differs from base. A zero base is the newest pushed ancestor of HEAD.
+func findUnpushedEntries(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, base oid.ID) (_ map[string]bool, err error) {
+	if base.IsZero() {
+		if base, err = history.FindBaseRevision(ctx, repo); err != nil {
+			return nil, err
+		}
 	}
 	root, err := repo.Trees.GetRoot(base)
 	if err != nil {

@@ -1,6 +1,7 @@
 package filemode
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -308,6 +309,47 @@ func TestGitSeesAnEditThatDirectlyFollowsTheChangeToReadOnly(t *testing.T) {
 	require.NoError(t, save())
 
 	require.Equal(t, "a.psd", c.Run("diff", "--name-only"))
+}
+
+func TestEarlyCorrectionIsKeptOrUndone(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []string{"accepted", "refused", "interrupted", "killed"} {
+		t.Run(outcome, func(t *testing.T) {
+			c := newTestClone(t, "held.psd", "kept.psd", "other.psd")
+			c.heldPaths = []string{"held.psd", "kept.psd"}
+			c.expectReadOnly("other.psd")
+			repo := c.open()
+			repo.BaseRevision = repo.Head
+			c.WriteFile("held.psd", "v1")
+			c.WriteFile("added.psd", "v1")
+			repo.Head = c.CommitAll()
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			listReadOnly := func() []string {
+				return selectReadOnly(repo, []string{"added.psd", "held.psd", "kept.psd", "other.psd"})
+			}
+
+			finish := StartEarlyCorrection(ctx, repo, []string{"held.psd"}, repo.Head)
+			finish(true) // This only waits, so each outcome follows the mode changes.
+
+			require.Equal(t, []string{"added.psd", "held.psd", "other.psd"}, listReadOnly())
+			c.Run("diff-files", "--quiet", "added.psd", "held.psd")
+			switch outcome {
+			case "accepted":
+				c.heldPaths = []string{"kept.psd"}
+				c.Run("update-ref", "refs/remotes/origin/"+repo.Branch, "HEAD")
+				c.expectReadOnly("added.psd", "held.psd", "other.psd")
+			case "killed":
+				c.expectReadOnly("other.psd")
+			case "interrupted":
+				interrupt()
+				fallthrough
+			case "refused":
+				finish(false)
+				require.Equal(t, []string{"other.psd"}, listReadOnly())
+			}
+		})
+	}
 }
 
 // This clone has no hook. test/artist covers one that has.

@@ -128,11 +128,15 @@ func canPushDirectly(repo *gitrepo.Repository, request PushRequest) bool {
 
 // submitDirectly first tries a plain push if the commit descends from the branch's tip. The nearest replica decides that
 // in one round trip, whereas it forwards a submit to the leader, which takes three. The submit gives any refusal.
-func submitDirectly(ctx context.Context, repo *gitrepo.Repository, request PushRequest, bases []oid.ID) (PushResult, error) {
+func submitDirectly(ctx context.Context, repo *gitrepo.Repository, request PushRequest, bases []oid.ID) (result PushResult, err error) {
+	if request.StartOverlappedWork != nil {
+		finish := request.StartOverlappedWork()
+		defer func() { finish(err == nil && result.Reason == "") }()
+	}
 	if !request.KnownTip.IsZero() && slices.Contains(bases, request.KnownTip) {
 		fastForward := request
 		fastForward.Ref = api.BranchRefPrefix + strings.TrimPrefix(request.Ref, api.SubmitRefPrefix)
-		result, err := pushDirectly(ctx, repo, fastForward, request.KnownTip, bases)
+		result, err = pushDirectly(ctx, repo, fastForward, request.KnownTip, bases)
 		if err != nil || result.Reason == "" || result.getCode().GetHTTPStatus() == http.StatusServiceUnavailable {
 			return result, err
 		}

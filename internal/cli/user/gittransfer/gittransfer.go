@@ -118,6 +118,8 @@ type PushRequest struct {
 	IsCarry bool
 	// ReportedPrefixes start the lines of the server whose facts the caller reports itself.
 	ReportedPrefixes []string
+	// StartOverlappedWork, if set, runs before each direct push, which uses no hook, index or working file. finish runs after it.
+	StartOverlappedWork func() (finish func(isAccepted bool))
 }
 
 // PushResult is the server's or Git's decision about a push.

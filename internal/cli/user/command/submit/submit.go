@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filemode"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/guard"
@@ -26,6 +27,7 @@ import (
 	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/oid"
 )
@@ -152,6 +154,11 @@ func (s *submitter) pushSubmission(ctx context.Context, plan *submitPlan, option
 	request := submitted.BuildPushRequest(release.listPushOptions(options.Overwrite))
 	if !plan.isCutOff && submitted.Local.Branch.Tip == connection.FormatID(s.repo.BaseRevision) {
 		request.KnownTip = s.repo.BaseRevision
+	}
+	if release.IsInPush { // A later release must not wait for the modes.
+		request.StartOverlappedWork = func() func(isAccepted bool) {
+			return filemode.StartEarlyCorrection(ctx, s.repo, sliceutil.MapSlice(release.Locks, lockset.GetLockPath), submitted.Commit)
+		}
 	}
 	revision, err := s.planner.LandSubmission(ctx, submitted, request, options)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/connection"
+	"causal.example/causal/internal/cli/user/filemode"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/guard"
@@ -196,7 +197,13 @@ func (u *unlocker) releaseOwnLocks(ctx context.Context, locks []api.Lock, edits 
 		return err
 	}
 	if !result.IsOffline {
+		finishModes := func(bool) {}
+		// Dropping a carry replaces its files, which then need no mode change.
+		if u.repo.BaseRevision == u.repo.SharedBase {
+			finishModes = filemode.StartEarlyCorrection(ctx, u.repo, nil, u.repo.BaseRevision)
+		}
 		released, err := u.reconciler.SendReleases(ctx, locks)
+		finishModes(true) // A queued release also makes the file read-only.
 		result.Released = append(result.Released, released...)
 		if result.IsOffline = connection.IsOffline(err); !result.IsOffline {
 			return err
