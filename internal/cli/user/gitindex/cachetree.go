@@ -181,22 +181,31 @@ func isStagedVersion(entry *Entry, prefix string, child object.TreeEntry) bool {
 		entry.Path[len(prefix):] == string(child.Name)
 }
 
+// skipStagedFiles removes the equal files from the start of entries and of content, the rest of the tree of prefix. It then removes
+// and returns the next child of content, if there is one. Most children of a wide directory are equal, and need no path.
+func skipStagedFiles(prefix string, entries []Entry, content []byte) (nextChild, remainingEntries []Entry, remainingContent []byte, _ error) {
+	for len(content) > 0 {
+		child, length, err := object.ParseTreeEntry(content)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		if content = content[length:]; len(entries) == 0 || !isStagedVersion(&entries[0], prefix, child) {
+			return []Entry{newChildEntry(prefix, child)}, entries, content, nil
+		}
+		entries = entries[1:]
+	}
+	return nil, entries, nil, nil
+}
+
 func (d *treeDiff) compareChildren(prefix string, entries []Entry, tree oid.ID) error {
 	content, err := readTreeContent(d.readTree, tree)
 	// children has the next child of tree, unless none remains.
 	var children []Entry
 	for err == nil && len(entries)+len(children)+len(content) > 0 {
 		if len(children) == 0 && len(content) > 0 {
-			child, length, parseError := object.ParseTreeEntry(content)
-			if parseError != nil {
-				return parseError
-			}
-			// Most children of a wide directory are unchanged files, which need no path.
-			if content = content[length:]; len(entries) > 0 && isStagedVersion(&entries[0], prefix, child) {
-				entries = entries[1:]
-				continue
-			}
-			children = []Entry{newChildEntry(prefix, child)}
+			// The loop's condition is checked again, since this can consume both sides.
+			children, entries, content, err = skipStagedFiles(prefix, entries, content)
+			continue
 		}
 		// path is the next child of either side. That of a directory ends with "/", which gives both sides the same order.
 		var path string
