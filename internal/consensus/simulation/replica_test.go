@@ -94,8 +94,21 @@ func (r *replica) startSession(machine observedMachine, previous *core.Core) {
 func (r *replica) endProcess() {
 	if p := r.process; p != nil {
 		r.process = nil
-		requireNoError(errors.Join(p.storage.Close(), p.machine.Close()))
+		p.closeStorage()
+		requireNoError(p.machine.Close())
 	}
+}
+
+// closeStorage closes p.storage once. Close returns the error of the log's background tasks, which can be errInjected.
+func (p *process) closeStorage() (hasInjectedFailure bool) {
+	if p.storage == nil {
+		return false
+	}
+	err := p.storage.Close()
+	if p.storage = nil; !errors.Is(err, errInjected) {
+		requireNoError(err)
+	}
+	return err != nil
 }
 
 func (r *replica) killProcess() {
@@ -239,8 +252,11 @@ func (p *process) handleHalt() {
 	case errors.Is(reason, core.ErrMustRejoin):
 		r.world.recordOccurrence("rejoin", r)
 		r.world.logger.Info("simulation", "reason", reason)
-		requireNoError(p.storage.Close())
-		r.startSession(p.machine, p.core)
+		if p.closeStorage() {
+			r.killProcess() // Package consensus also starts no next session after this error.
+		} else {
+			r.startSession(p.machine, p.core)
+		}
 	case errors.Is(reason, core.ErrReplaced):
 	case errors.Is(reason, errInjected):
 		r.world.recordOccurrence("failed write", r)

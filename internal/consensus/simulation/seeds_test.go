@@ -186,6 +186,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// With seed 179, an injected failure hits a background task of the log, so closing the log returns it.
+func TestSeedWithAFailedBackgroundTaskOfTheLog(t *testing.T) {
+	t.Parallel()
+	if _, err := runSeed(179, getLogOutput(t)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	var traces [2]uint64

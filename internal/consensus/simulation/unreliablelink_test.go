@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,6 +173,35 @@ func TestCutIsCuredAfterTenSecondsIfEveryOtherLinkOfAReaderIsUnreliable(t *testi
 			}
 			w.requireWithin(2*time.Second, "d has a majority", func() bool { return d.getStatus().HasQuorum })
 			d.commitCommands(1)
+		})
+	}
+}
+
+// TestPartitionThatHealsLinkByLinkMakesNoLinkUnreliable models TCP's backoff, after which each connection resumes at another time.
+func TestPartitionThatHealsLinkByLinkMakesNoLinkUnreliable(t *testing.T) {
+	t.Parallel()
+	for _, side := range []string{"d", "a", "ad", "bd", "cd", "bc b c"} {
+		t.Run(side, func(t *testing.T) {
+			for seed := range getTimingSeedCount() {
+				runWithReader(t, seed, core.RoleCache, func(w *world, d *replica) {
+					for range 3 {
+						for _, names := range strings.Fields(side) {
+							duration := 400*time.Millisecond + w.drawDuration(4*time.Second)
+							for _, first := range w.replicas {
+								for _, second := range w.replicas {
+									if strings.Contains(names, first.name) && !strings.Contains(names, second.name) {
+										w.stallLink(first, second, duration+w.drawDuration(duration))
+									}
+								}
+							}
+							w.runFor(2*duration + 3*time.Second)
+						}
+					}
+					w.waitUntilReady(w.replicas)
+					w.runFor(time.Minute)
+					w.requireCutIsCuredAtOnce(d, w.startCommitStreamAt(50*time.Millisecond, d))
+				})
+			}
 		})
 	}
 }
