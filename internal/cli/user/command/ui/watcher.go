@@ -130,7 +130,9 @@ func isIndexLocked(gitDirectory string) bool {
 
 // examineSaves updates the reports of the files at and below paths. Above maxExaminedPaths, paths is incomplete.
 func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
-	reports, savedPaths, needsStatus := m.checkSavesAtOneIndex(paths)
+	reports, savedPaths, needsStatus := checkSavesAtOneIndex(m.getClone, func(clone *workspace.Workspace) ([]fileReport, []string, bool) {
+		return m.checkSaves(clone, paths)
+	})
 	files := newWorkingFiles(m.clone.Load().Repo)
 	isAffected := func(reportPath string) bool {
 		prefix := api.DecodePath(reportPath) + "/"
@@ -159,11 +161,13 @@ func (m *monitor) examineSaves(paths []string) (needsStatus bool) {
 
 // checkSavesAtOneIndex repeats a check during which the index has changed. A submit can have committed and unlocked
 // a file between the scan and the read of the locks, which would make it look edited without a lock.
-func (m *monitor) checkSavesAtOneIndex(paths []string) (reports []fileReport, savedPaths []string, needsStatus bool) {
+func checkSavesAtOneIndex(
+	getClone func() *workspace.Workspace, checkSaves func(*workspace.Workspace) ([]fileReport, []string, bool),
+) (reports []fileReport, savedPaths []string, needsStatus bool) {
 	for range maxStatusAttempts {
-		clone := m.getClone()
+		clone := getClone()
 		oldIndex, _ := clone.Repo.Index.Read() // Status reports the error.
-		reports, savedPaths, needsStatus = m.checkSaves(clone, paths)
+		reports, savedPaths, needsStatus = checkSaves(clone)
 		if index, _ := clone.Repo.Index.Read(); index == oldIndex {
 			return reports, savedPaths, needsStatus
 		}
