@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/timing"
 )
@@ -180,7 +179,7 @@ type Lock struct {
 // Lock waits for up to timeout while another program holds the lock. The caller must release the result.
 func (f *File) Lock(ctx context.Context, timeout time.Duration) (*Lock, error) {
 	for deadline := time.Now().Add(timeout); ctx.Err() == nil; timing.Sleep(ctx, lockRetryInterval) {
-		output, err := os.OpenFile(f.path+".lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		output, err := createLockFile(f.path + ".lock")
 		if errors.Is(err, fs.ErrExist) && time.Now().Before(deadline) {
 			continue
 		} else if err != nil {
@@ -204,8 +203,9 @@ func (f *File) Lock(ctx context.Context, timeout time.Duration) (*Lock, error) {
 // Release leaves the index unchanged, unless Commit has succeeded.
 func (l *Lock) Release() {
 	if l.output != nil {
-		_ = l.output.Close()
-		_ = os.Remove(l.output.Name()) // Git names a lock file that remains.
+		heldLocks.Lock()
+		defer heldLocks.Unlock()
+		removeLockFile(l.output)
 		l.output = nil
 	}
 }
@@ -235,7 +235,7 @@ func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 	if err := errors.Join(err, l.output.Close(), os.Chtimes(l.output.Name(), time.Time{}, l.lockedAt)); err != nil {
 		return fmt.Errorf("write the index: %w", err)
 	}
-	if err := atomicfile.Rename(l.output.Name(), l.file.path); err != nil {
+	if err := renameLockFile(l.output, l.file.path); err != nil {
 		return err
 	}
 	l.output = nil
