@@ -177,31 +177,32 @@ func TestCutIsCuredAfterTenSecondsIfEveryOtherLinkOfAReaderIsUnreliable(t *testi
 	}
 }
 
-// TestPartitionThatHealsLinkByLinkMakesNoLinkUnreliable models TCP's backoff, after which each connection resumes at another time.
+// stallPartition stalls each link between the replicas in names and the others, and runs until all have resumed.
+// They resume at different times, as after TCP's backoff.
+func (w *world) stallPartition(names string) {
+	duration := 400*time.Millisecond + w.drawDuration(4*time.Second)
+	for _, first := range w.replicas {
+		for _, second := range w.replicas {
+			if strings.Contains(names, first.name) && !strings.Contains(names, second.name) {
+				w.stallLink(first, second, duration+w.drawDuration(duration))
+			}
+		}
+	}
+	w.runFor(2*duration + 3*time.Second)
+}
+
 func TestPartitionThatHealsLinkByLinkMakesNoLinkUnreliable(t *testing.T) {
 	t.Parallel()
-	for _, side := range []string{"d", "a", "ad", "bd", "cd", "bc b c"} {
-		t.Run(side, func(t *testing.T) {
-			for seed := range getTimingSeedCount() {
-				runWithReader(t, seed, core.RoleCache, func(w *world, d *replica) {
-					for range 3 {
-						for _, names := range strings.Fields(side) {
-							duration := 400*time.Millisecond + w.drawDuration(4*time.Second)
-							for _, first := range w.replicas {
-								for _, second := range w.replicas {
-									if strings.Contains(names, first.name) && !strings.Contains(names, second.name) {
-										w.stallLink(first, second, duration+w.drawDuration(duration))
-									}
-								}
-							}
-							w.runFor(2*duration + 3*time.Second)
-						}
-					}
-					w.waitUntilReady(w.replicas)
-					w.runFor(time.Minute)
-					w.requireCutIsCuredAtOnce(d, w.startCommitStreamAt(50*time.Millisecond, d))
-				})
-			}
-		})
+	for _, sides := range [][]string{{"d"}, {"a"}, {"ad"}, {"bd"}, {"cd"}, {"bc", "b", "c"}} {
+		for seed := range getTimingSeedCount() {
+			runWithReader(t, seed, core.RoleCache, func(w *world, d *replica) {
+				for _, names := range slices.Repeat(sides, 3) {
+					w.stallPartition(names)
+				}
+				w.waitUntilReady(w.replicas)
+				w.runFor(time.Minute)
+				w.requireCutIsCuredAtOnce(d, w.startCommitStreamAt(50*time.Millisecond, d))
+			})
+		}
 	}
 }
