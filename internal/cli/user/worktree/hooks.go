@@ -17,6 +17,9 @@ const (
 	SkipVariable = "GIT_CAUSAL_SKIP_HOOKS"
 
 	hookHeader = "#!/bin/sh\n# Written by \"git causal setup\", to detect an edit that was saved over a placeholder.\n"
+	// hookPrefix and hookSuffix enclose the program in the script.
+	hookPrefix = hookHeader + `test -n "$` + SkipVariable + `" || `
+	hookSuffix = " " + HookSubcommand + " </dev/null || true\n"
 )
 
 // InstallHook makes Git run program, a shell word, after it has written the index. It leaves the
@@ -34,17 +37,23 @@ func InstallHook(directory, program string) (isInstalled bool, err error) {
 	if _, linkError := os.Readlink(hookPath); linkError == nil || (len(content) > 0 && !isOwnHook(string(content))) {
 		return strings.Contains(string(content), HookSubcommand), nil
 	}
-	script := hookHeader + `test -n "$` + SkipVariable + `" || ` + program + " " + HookSubcommand + " </dev/null || true\n"
-	return true, atomicfile.WriteFile(hookPath, []byte(script), 0o777)
+	return true, atomicfile.WriteFile(hookPath, []byte(hookPrefix+program+hookSuffix), 0o777)
 }
 
-// HasHook reports whether directory has an executable hook that runs HookSubcommand.
+// HasHook reports whether directory has the executable hook of InstallHook, and it runs this process's program.
+// A hook can also name a program that has moved, or another release, whose HookSubcommand does less.
 func HasHook(directory string) bool {
 	hookPath := filepath.Join(directory, HookName)
 	content, _ := os.ReadFile(hookPath)
 	info, err := os.Stat(hookPath)
-	return err == nil && info.Mode()&0o111 != 0 && strings.Contains(string(content), HookSubcommand)
+	word, hasPrefix := strings.CutPrefix(string(content), hookPrefix)
+	word, hasSuffix := strings.CutSuffix(word, hookSuffix)
+	program, programError := os.Executable()
+	return err == nil && info.Mode()&0o111 != 0 && hasPrefix && hasSuffix && programError == nil && IsSameFile(wordUnquoter.Replace(word), program)
 }
+
+// wordUnquoter reverses shellescape.Quote.
+var wordUnquoter = strings.NewReplacer(`'"'"'`, "'", "'", "")
 
 func isOwnHook(content string) bool {
 	body, hasHeader := strings.CutPrefix(content, hookHeader)

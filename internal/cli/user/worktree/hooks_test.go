@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/stretchr/testify/require"
 )
 
@@ -33,4 +34,20 @@ func TestInstallHookKeepsAppendedLinesAndLinks(t *testing.T) {
 	target, err := os.Readlink(hookPath)
 	require.NoError(t, err)
 	require.Equal(t, sharedPath, target)
+}
+
+func TestOnlyAHookThatRunsThisProgramCounts(t *testing.T) {
+	directory := t.TempDir()
+	program, err := os.Executable()
+	require.NoError(t, err)
+	link, otherRelease := filepath.Join(directory, "Bob's tools"), filepath.Join(directory, "other-release")
+	require.NoError(t, os.Symlink(program, link))
+	require.NoError(t, os.WriteFile(otherRelease, nil, 0o777))
+	for path, expected := range map[string]bool{program: true, link: true, otherRelease: false, filepath.Join(directory, "moved"): false} {
+		_, err := InstallHook(directory, shellescape.Quote(path))
+		require.NoError(t, err)
+		require.Equal(t, expected, HasHook(directory), path)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, HookName), []byte("#!/bin/sh\n# git causal "+HookSubcommand+"\n"), 0o777))
+	require.False(t, HasHook(directory))
 }
