@@ -54,9 +54,10 @@ func TestUrgentConnectionWithPrecedenceKeepsItsRepeatsBesideALargeMessage(t *tes
 	model := officeLink
 	model.lossRate = 0.005
 	s := newSimulation(t, 1, model)
+	// Flows send in the order in which they were added, so this one takes the rate of repeats first in each step.
+	s.addFlow(Urgent, &flow{interval: 10 * time.Millisecond, messageBytes: 120 * kibibyte})
 	messages := s.addMessages()
 	messages.ends[0].precedence = &precedence{}
-	s.addFlow(Urgent, &flow{interval: 10 * time.Millisecond, messageBytes: 120 * kibibyte})
 	s.runFor(5 * time.Second)
 	require.Less(t, s.takeP99(messages), 15*time.Millisecond)
 }
