@@ -15,8 +15,8 @@ Every run below shared a 32-core virtual machine at a load of 70 to 600, so no l
 | gob grew its buffer for each forwarded group of small LFS objects | Length prefixes, sent from the objects' own memory | 337 and 929 MB in two such runs, of 4,790 and 4,280 |
 | Each merge grew a new Pebble batch | One batch for all merges | 192 to 81 MB |
 | Each event of each watch scanned the overlays for its user's last grants | A point read per replica | `KeepShownLocks` in 40 s: 2.5, 2.5 and 2.7 s at the three replicas, then 0.8, 0.9 and 0.7 |
-| A push of many branches looked up copies for each pair of a branch and a commit, and each lookup took a slot of the transaction | Only the branch's own commits; no slot for an untracked read | It was 1,480 MB at the leader while the driver created its branches. Not measured again |
-| Each fetch ran the same search for a complete tip once the replica had lost its majority | One search per branch at a time | It was 38 and 60% of a starved replica's CPU time in two runs. Not measured again |
+| A push of many branches looked up copies for each pair of a branch and a commit, and each lookup took a slot of the transaction | Only the branch's own commits; no slot for an untracked read | It was 1,480 MB at the leader while the driver created its branches. The first change takes [a push of 1,000 branches](gains-by-reversion.md#in-counts-bytes-and-cpu-time) from 248 to 40 MB |
+| Each fetch ran the same search for a complete tip once the replica had lost its majority | One search per branch at a time | It was 38 and 60% of a starved replica's CPU time in two runs. [64 concurrent searches](gains-by-reversion.md#in-counts-bytes-and-cpu-time) take 0.1 s of CPU time, against 2.4 to 3.0 |
 
 `BenchmarkLocks` through the Git LFS API, 30,000 pairs on 4 processors. Each row adds to the one above.
 

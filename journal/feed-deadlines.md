@@ -52,6 +52,7 @@ now gets an event of its own, without the records that it has. That lasts at mos
 
 In `mixed`, the release of 20,000 files is over a tenth of all releases, so it alone sets the p99. Its 2,000 files per batch took 1 s, which matches the 1.1 to 1.2 s that
 [an idle machine measured](where-the-time-goes.md). Batches now follow each other after 20 ms while files are delayed, so they take 0.2 s.
+[In simulated time](gains-by-reversion.md#in-simulated-time), the last record reaches a watcher after 283 ms, against 1,003.
 
 Batches of 10,000 files were tried first. An event has at most 5,000 records in order of version, so a later small change came last, and a test failed.
 

@@ -31,8 +31,8 @@ The apply takes under a tenth of a core on average, but it is serial. The likely
 | No pacing timer | The three paced stages fall from 1.9 to 0.4 ms at the median, with no visible gain in the tail. The leader used 4.4 to 4.7 cores, against 4.0 | No |
 | Pacing of 0.25 ms | The same median as with 1 ms, and 4.8 cores at the leader | No |
 | Short transfers keep to 92% of the measured capacity | In the simulation, the messages' p99 delay beside transfers of 24 MiB falls from 3.75 to 1.25 ms, and a transfer takes 356 ms against 355. On emulated links no gain is visible | Yes |
-| A socket for urgent datagrams, and coalesced reads | Not measured by itself. The receive stage outside collections is 1.2–2.1 ms in the slowest 1%, against 1.9–2.3 | Yes |
-| Objects reach the device in pieces of 512 KiB | Not measured by itself. The sync there is 1.4–3.2 ms, against 2.3–3.8 | Yes |
+| A socket for urgent datagrams, and coalesced reads | Coalescing saves [a quarter of a transfer's CPU time](gains-by-reversion.md#in-counts-bytes-and-cpu-time), and the socket [shows no gain by itself](gains-by-reversion.md#no-gain-shown). With other changes, the receive stage outside collections is 1.2–2.1 ms in the slowest 1%, against 1.9–2.3 | Yes |
+| Objects reach the device in pieces of 512 KiB | [No gain by itself](gains-by-reversion.md#no-gain-shown) on a busy disk. With other changes, the sync there is 1.4–3.2 ms, against 2.3–3.8 | Yes |
 
 The wrong guess was that pacing only costs time. It also saves CPU time, and a burst uses 7 of the 8 cores. Removing it deserves another run now that collections no longer hide 1.5 ms.
 The number of mark workers cannot be set apart from that of the processors: it is fixed when a cycle starts, and `GOMAXPROCS` waits for the cycle's end.
@@ -48,7 +48,7 @@ The slowest 1% lose 24 to 35 ms: 6 to 8 on the link, 3 to 6 in the apply, 5 to 7
 
 ## What the two-process design would need
 
-It was not built. Collections are now 2 to 4 ms of the p99, so a small heap alone gains that much. The link and the device would still be shared. To reach 91 ms it also needs:
+It was not built then; [an approximation](two-processes.md) followed. Collections are now 2 to 4 ms of the p99, so a small heap alone gains that much. The link and the device would still be shared. To reach 91 ms it also needs:
 
 1. Cores or a kernel priority of its own for the lock process. That addresses the apply, commit, wake, receive, accept and reply stages, 9 to 16 ms of a slow grant.
 2. One congestion state per link across both processes, with the two repairs above, for the link's 6 to 8 ms.

@@ -20,12 +20,12 @@ So no single kind of traffic causes the grant's tail, and the release's p99 is o
 
 | Change | Gain by itself |
 |---|---|
-| Requests read usage without the mutex that the apply took for each file (`3dab7d0a`) | Not measured by itself. A trace on an overloaded machine had the apply waiting there for 121 ms in 3 s. In two later traces of 54 s, no mutex is among the ten largest waits of the log's workers |
+| Requests read usage without the mutex that the apply took for each file (`3dab7d0a`) | [In `BenchmarkLocks`](gains-by-reversion.md#in-counts-bytes-and-cpu-time), at most 2 ms of waiting in 30,000 pairs, and no CPU time. A trace on an overloaded machine had the apply waiting there for 121 ms in 3 s. In two later traces of 54 s, no mutex is among the ten largest waits of the log's workers |
 | Log segments are prepared and deleted in the background (`9484d86d`) | [An append's p99.9](raft-log-storage.md#spare-files) falls from 7–15 to 4 ms |
 | Short transfers stop overshooting the link (`0bd1d697`) | In the simulation, below. With the next change, the link stage of the slowest 1% was 1.1–3.2 ms in six runs, against 6.2–27 in three just before and 1.7–5.7 at `45f7d8a0` |
-| Raft's streams keep their first repeats (`53accff2`) | Not measured by itself |
-| Bulk commands are repeated on a fast, lossy link (`95bedb0c`) | Not measured by itself. The reply to the large release took 592 to 694 ms in eight runs and 979 in one, against 647 to 811 in six valid ones without |
-| The heap is populated in proportion to the allocation rate (`92392943`) | Not measured. An idle replica with 256 MiB of live heap used to make up to 2 GiB more resident |
+| Raft's streams keep their first repeats (`53accff2`) | [In the simulation](gains-by-reversion.md#in-simulated-time), no message is over 10 ms late beside 12 MB/s of other urgent traffic, against 0.76%. No gain beside one large message a second |
+| Bulk commands are repeated on a fast, lossy link (`95bedb0c`) | [In the simulation](gains-by-reversion.md#in-simulated-time), 700 kB cross a link in 82 ms on average, against 97. With other changes, the reply to the large release took 592 to 694 ms in eight runs and 979 in one, against 647 to 811 in six valid ones without |
+| The heap is populated in proportion to the allocation rate (`92392943`) | [1.1 to 2 GiB less resident memory](gains-by-reversion.md#in-counts-bytes-and-cpu-time) with 300 MiB of live heap. It is no gain in time |
 
 The overshoot had three causes. The hold below the capacity needed a pause of all bulk traffic, which small objects prevent. Acks that a pause of a process had bunched
 showed 150 to 176 MB/s on a link of 125. And a transfer that ended before its feedback left its rate to the next. In the simulation, with 24 MiB every 3 s and random pauses, as means of ten seeds:

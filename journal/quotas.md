@@ -62,6 +62,6 @@ The paced runs had [another cluster](degraded-replicas.md#on-an-idle-machine) be
 The p50 was 69 to 70, 70 to 72 and 85 to 86 ms in every case but one: lists without pacing raised it to 84–89, 83–84 and 96–101 ms.
 The two floods of lock requests have short replies, so they show the pacing of requests by itself. The other two show both kinds together.
 
-The remaining miss is in the flood's first second: see [its profile](lock-request-cost.md#the-flood-of-requests-for-a-held-file).
+One cause of the remaining miss is [the flood's first second](lock-request-cost.md#the-flood-of-requests-for-a-held-file). [A later stall](lock-request-cost.md#both-targets-on-a-quiet-machine) was not traced.
 
 Tests: `TestBurstOfRequestsStartsAtTwiceTheQuotasRate`, `TestLongRepliesOfOneUserShareARateAndShortOnesDoNotWait` and `TestPacedReplyEndsWithItsRequest`.
