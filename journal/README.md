@@ -58,6 +58,8 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [Shortening the path of a grant](grant-path.md)
 - [Stalls on the path of a grant](grant-stalls.md)
 - [Two processes per office](two-processes.md)
+- [What single changes gain](gains-by-reversion.md)
+- [The server's missed targets](missed-server-targets.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [The cost of a lock, from the socket to the state](lock-path.md)
 - [The CPU time of a lock request, and three targets under failures](lock-request-cost.md)
