@@ -52,11 +52,13 @@ func buildAnnouncement(address string) core.Message {
 	return core.Message{Destination: core.Destination{Name: "b", Address: address}, Envelope: &wire.Envelope{}}
 }
 
-// startBreakingProxy relays connections to target, and closes each after it has passed limit bytes.
+// startBreakingProxy relays connections to target, and closes one each time that all together have passed limit more
+// bytes. A link that a busy machine has made look long spreads its bytes over many connections.
 func startBreakingProxy(t *testing.T, target string, limit int64, breakCount *atomic.Int64) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
+	var totalBytes atomic.Int64
 	relayConnection := func(client net.Conn) {
 		defer client.Close()
 		server, err := net.Dial("tcp", target)
@@ -65,8 +67,15 @@ func startBreakingProxy(t *testing.T, target string, limit int64, breakCount *at
 		}
 		defer server.Close()
 		go func() { _, _ = io.Copy(client, server) }()
-		if _, err := io.CopyN(server, client, limit); err == nil {
-			breakCount.Add(1)
+		buffer := make([]byte, 16<<10)
+		for byteCount, err := client.Read(buffer); err == nil; byteCount, err = client.Read(buffer) {
+			if totalBytes.Add(int64(byteCount))%limit < int64(byteCount) {
+				breakCount.Add(1)
+				return
+			}
+			if _, err := server.Write(buffer[:byteCount]); err != nil {
+				return
+			}
 		}
 	}
 	go func() {
