@@ -112,6 +112,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [What `submit` still did for the whole tree](submit-in-process.md)
 - [The trips and processes of the artist's cycle](artist-cycle.md)
 - [Overlapping the fetch of a sync and the upload of a submit](overlapped-transfers.md)
+- [The client's local work with 200,000 files, and the wait of a mode change](wide-directories-in-the-client.md)
 - [What `git causal` adds to the server's time](client-latency.md)
 - [Lost work and wrong answers in `git causal`](client-audit.md)
 - [Remedies are values](typed-remedies.md)

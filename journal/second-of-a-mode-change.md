@@ -19,6 +19,8 @@ The change to read-only first sleeps without the lock, until 100 ms before the e
 The wait counts from the ctime's nanoseconds, so a file server's clock may differ. `git commit` runs the hook while its new index is still `index.lock`, so the hook reads that file too,
 and reveals an edit through the ctime instead of the index.
 
+The wait [overlaps the request that releases the locks](wide-directories-in-the-client.md#overlapping-the-wait). That entry has its measured cost.
+
 ## Rejected
 
 | Rule | Why |
