@@ -158,6 +158,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [Replaying real histories](history-replay.md)
 - [Comparing the code with Raft, Pebble, S3 and POSIX](dependency-audit.md)
 - [The duration of CI](ci-duration.md)
+- [Flaky tests of the packages](flaky-tests.md)
 - [Tests that depended on the machine's speed](tests-under-cpu-starvation.md)
 - [Leads that nobody has followed](open-leads.md)
 

@@ -23,7 +23,7 @@
 | `TestRaftStreamNamesBothEnds` | A compressed stream ends with `io.ErrUnexpectedEOF` | It expects the error of the link's kind |
 | `TestSnapshotResumesAfterItsConnectionsBreak` | On a long link no single connection reached the proxy's limit | The proxy counts the bytes of all connections |
 
-With pauses, `internal/consensus` failed 5 of 5 runs before its two changes, and 1 of 20 after them.
+With pauses, `internal/consensus` failed 5 of 5 runs until both of its changes were made, and 1 of 20 afterwards.
 
 ## Not fixed
 
