@@ -145,11 +145,11 @@ func (c *Confirmer) ListUnconfirmedLFS(
 }
 
 // confirmBatch counts copies, and then has the voters fetch the objects that
-// have some but too few.
+// have some but too few. If that fails it counts again, because a collection may have deleted those copies.
 func (c *Confirmer) confirmBatch(ctx context.Context, repository string, gcEpoch uint64, objects []blobstore.Object) (missing []blobstore.Object, err error) {
 	current := c.peers.GetCluster()
 	isDurable := func(copies []lfslocal.Copy) bool { return c.stores.IsDurable(current, copies) }
-	for _, shouldFetch := range []bool{false, true} {
+	for _, shouldFetch := range []bool{false, true, false} {
 		request := FindLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch}
 		search, err := c.locator.locateOrRestore(ctx, request, isDurable)
 		if err != nil {

@@ -136,6 +136,20 @@ func TestConfirmCopiesAnUploadMadeWhileCutOffAndReportsMissingObjects(t *testing
 	require.True(t, cluster.CountValidCopies(object) >= 2, "a majority has it")
 }
 
+func TestConfirmReportsAnObjectAsMissingIfItsLastCopyIsCollectedMeanwhile(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := objecttest.GenerateObject(1000)
+	require.NoError(t, cluster.A.Store.PutGroup(t.Context(), objecttest.Repository, [][]byte{object.Content}))
+	deleted := make(chan error, 1)
+	cluster.A.Store.AfterStat.Store(new(func() { deleted <- cluster.A.Store.Delete(t.Context(), objecttest.Repository, object.ID) }))
+
+	missing, err := cluster.A.Confirm(object.Object)
+
+	require.NoError(t, <-deleted)
+	require.NoError(t, err)
+	require.Equal(t, []blobstore.Object{object.Object}, missing)
+}
+
 func TestASharedStoreCountsOnce(t *testing.T) {
 	cluster := startTestCluster(t, "xxy")
 	cluster.C.IsCutOff.Store(true)

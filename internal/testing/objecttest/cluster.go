@@ -152,6 +152,8 @@ type FaultyStore struct {
 	PutGate   sync.RWMutex
 	IsDown    atomic.Bool
 	StatCount atomic.Int64
+	// AfterStat, if set, runs once, when the next Stat has its result.
+	AfterStat atomic.Pointer[func()]
 	// StatDelay is the time.Duration that each Stat takes.
 	StatDelay atomic.Int64
 	// IsUnreadable fails each read of an open object, as S3 does for a damaged one.
@@ -177,6 +179,9 @@ func (s *FaultyStore) Stat(ctx context.Context, namespace string, id blobstore.I
 		return blobstore.Info{}, ErrStoreDown
 	}
 	time.Sleep(time.Duration(s.StatDelay.Load()))
+	if afterStat := s.AfterStat.Swap(nil); afterStat != nil {
+		defer (*afterStat)()
+	}
 	return s.Directory.Stat(ctx, namespace, id)
 }
 
