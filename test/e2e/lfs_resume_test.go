@@ -121,7 +121,8 @@ func TestClientTransfersAreCompressedDeltasAndSurviveWrongBases(t *testing.T) {
 func TestCutTransfersRepeatAtMost16MiB(t *testing.T) {
 	t.Parallel()
 	const size = 48 << 20
-	cluster := testcluster.GetShared(t)
+	// With the race detector, a transfer of this size can stall its replica for longer than the quorum timeout.
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	meter, content := newMeteredClient(t, cluster, cluster.NewRepository()), generateBytes(1, size)
 	uploadedSize, downloadedSize := meter.requireRoundTrip(t, newTransfer(content, "", ""), content, "", size*9/10)
 	t.Logf("repeated %d bytes of the upload and %d of the download", uploadedSize-size, downloadedSize-size)
