@@ -101,6 +101,7 @@ func TestEditedFileKeepsItsRelatedFilesAfterItsLockIsReleased(t *testing.T) {
 }
 
 func TestSyncOfAMovedFileAsksAboutFilesThatChangedWithItsEarlierPaths(t *testing.T) {
+	t.Parallel()
 	const added, firstDestination, lastDestination = "Maps/New.umap", "Maps/Port.umap", "Maps/Quay.umap"
 	for _, source := range []string{harbor, added} {
 		t.Run(source, func(t *testing.T) {

@@ -147,6 +147,7 @@ func TestLockOnAnExistingNameThatWindowsRejectsCanBeReleased(t *testing.T) {
 }
 
 func TestDirectoryLockSkipsMergeableFilesThatWereDeleted(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		branch       string
 		deletedPaths []string

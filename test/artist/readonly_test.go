@@ -109,6 +109,7 @@ func TestUsersSettingTurnsReadOnlyFilesOffInANewClone(t *testing.T) {
 
 // The save keeps the size and the mtime, and uses a handle from before the command. Only the ctime can show it to Git.
 func TestPullKeepsAnEditThatDirectlyFollowsAModeChange(t *testing.T) {
+	t.Parallel()
 	for name, commands := range map[string][][]string{
 		"submit":          {{"causal", "submit", "-m", "Edit", harbor}},
 		"unlock":          {{"causal", "submit", "--keep-locks", "-m", "Edit", harbor}, {"causal", "unlock", harbor}},

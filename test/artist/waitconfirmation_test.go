@@ -7,6 +7,7 @@ import (
 )
 
 func TestAdviceCombinesWaitAndTakeForAHeldDestination(t *testing.T) {
+	t.Parallel()
 	for _, option := range []string{"--wait", "--take"} {
 		t.Run(option, func(t *testing.T) {
 			const ship = "Ships/Harbor.umap"
