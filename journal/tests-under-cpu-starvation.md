@@ -36,11 +36,38 @@ This is why `.ci/run` reserves cores for each job, and must not run beside other
 Three tests of `test/artist` failed in a full run of ab237905 that shared its 32 cores with other work: `TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits`,
 `TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold` and `TestStaleChangesShowNoLockThatIsThenWithdrawn`. Each got `no_quorum`, which was the right answer.
 The last two cut a link, and need their request to be proposed before the follower notices. In the first, the healed follower lost its majority again, by its log.
-They are unchanged, and still assume that no process waits a second for a core.
+A follower gives up its leader 300 ms after the links to it are cut, so that was the time that a request had.
+
+The request now comes first (`test/artist/lostgrant_test.go`). The follower's log syncs are blocked, so it proposes but cannot apply. The test waits until another replica lists the lock, and only then cuts the links.
+For a grant that must stay in a link, only the follower's outgoing links are cut, which leaves it the whole quorum timeout. Two tests proved the end of the withdrawals by a second cut, which also passed if its grant never committed.
+They now wait until the follower's file of abandoned grants is empty. All these tests still assume, like every test with a cluster, that no process stalls for the quorum timeout of 1.5 s.
+
+## Links that the test process relays
+
+Every `no_quorum` in repeated runs of `test/e2e` with the race detector was in a cluster with `ProxyAllLinks`, and several such clusters lost their majority in the same second. The proxies run in the test process.
+A loopback echo inside that process showed the delay, with the 11 heaviest of those tests:
+
+| Clusters | Cores, shared with other work | Longest echo | Failed runs |
+|---|---|---|---|
+| 11 | 8 | 0.5 s | 0 of 11 |
+| 22, in two processes | 12 | 9.1 s | 10 of 44 |
+
+- **Wrong guess: "the proxies wait for one of Go's processors."** With `GOMAXPROCS=128` in place of 32, the longest echo still took 5.4 s, and 4 of 22 runs failed.
+- **Wrong guess: "`generateText` occupies the process."** It takes 0.3 s for 4 MiB.
+- **Change:** `.ci/run` gives that job 8 parallel tests in place of 12.
+- **Left open:** what delays the process was not found. Proxies in a process without the race detector were not tried.
+
+## Found by repetition and by reading
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestSparseCloneIsSearchedAndExtendedByKeyboardAndNamesStayText`, in 1 of 3 runs | A row follows the sparse patterns, which a download writes before its files | It waits for the job's result. 20 runs passed |
+| Tests that write a hook or a script. No failure was seen | A process that another test forks keeps the file open until its `exec`, which makes an execution fail with `ETXTBSY` | `testcluster` writes files under `syscall.ForkLock` |
+| Tests on the shared cluster of `test/e2e`. No failure was seen | Its replica stalled for 1.9 s, at about the time of the 48 MiB of `TestCutTransfersRepeatAtMost16MiB` | That test has a replica of its own |
 
 ## Two failures on an idle machine
 
 | Test | Cause | Change |
 |---|---|---|
 | `TestImportUploadsAgainWhatWasCollectedBeforeItsPush`, every time | The import now uploads through the bulk path, which stores objects after its reply. The test's one collection found none | It collects until an object is gone |
-| `TestClickActsOnlyOnTheStateThatItWasMeantFor`, once | By the page's text, a status had seen the file absent: the test's write deleted it first. No status runs during a job, so that result stayed | The page's tests replace a file by one rename |
+| `TestClickActsOnlyOnTheStateThatItWasMeantFor`, once | By the page's text, a status had seen the file absent: the test's write deleted it first. No status runs during a job, so that result stayed | The page's tests replace a file by one rename. It then passed 23 runs under contention |
