@@ -62,6 +62,7 @@ A loopback echo inside that process showed the delay, with the 11 heaviest of th
 | Test | Cause | Change |
 |---|---|---|
 | `TestSparseCloneIsSearchedAndExtendedByKeyboardAndNamesStayText`, in 1 of 3 runs | A row follows the sparse patterns, which a download writes before its files | It waits for the job's result. 20 runs passed |
+| `TestObjectsLeaveRoomForTheLogAndAFullDiskGivesAClearError`, once | git-lfs 3.8.0 panicked with "send on closed channel": it was still sending 2 MiB after the refusal had ended its queue. The early refusal stays, because it saves the rest of an upload | git-lfs sends 128 KiB, which the replica reads first. The Go client sends the 2 MiB |
 | Tests that write a hook or a script. No failure was seen | A process that another test forks keeps the file open until its `exec`, which makes an execution fail with `ETXTBSY` | `testcluster` writes files under `syscall.ForkLock` |
 | Tests on the shared cluster of `test/e2e`. No failure was seen | Its replica stalled for 1.9 s, at about the time of the 48 MiB of `TestCutTransfersRepeatAtMost16MiB` | That test has a replica of its own |
 

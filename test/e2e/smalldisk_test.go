@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/client"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -42,8 +44,13 @@ func TestObjectsLeaveRoomForTheLogAndAFullDiskGivesAClearError(t *testing.T) {
 		bob.RunGit("reset", "--hard", "HEAD^")
 	}
 
+	// git-lfs can panic if a refusal precedes the end of its upload. The replica reads up to 256 KiB before it refuses.
+	setFreeBytes(t, sizePath, 64<<20+64<<10)
+	requireRefused("Maps/Large.umap", 128<<10)
 	setFreeBytes(t, sizePath, 65<<20)
-	requireRefused("Maps/Large.umap", 2<<20)
+	content := generateText(2 << 20)
+	err := w.NewClient("bob", "a").UploadObject(t.Context(), client.HashObject([]byte(content)), strings.NewReader(content))
+	require.ErrorContains(t, err, "The disk of replica a is full")
 	requireRefused("Large.txt", 4<<20)
 	bob.CommitFile("Small.txt", "small")
 	bob.RunGit("push")
