@@ -31,6 +31,8 @@ type AssetGraph struct {
 	Assets sets.Disjoint[AssetVersion]
 	// These describe the versions that links have.
 	isLinked, isRedirector map[AssetVersion]bool
+	// isRedirectorBlob has the contents that a link records as a redirector, at any path.
+	isRedirectorBlob map[oid.ID]bool
 	// isReused caches ListReusedKeys.
 	isReused map[chain.ScopedCommit]map[filekey.Key]bool
 }
@@ -66,7 +68,7 @@ func NewAssetGraph(state *overlay.Overlay, scope chain.Scope, otherScopes []chai
 	return &AssetGraph{
 		Overlay: state, Scopes: append([]chain.Scope{scope}, otherScopes...),
 		Groups: map[filekey.Key][]filekey.Key{}, Assets: sets.Disjoint[AssetVersion]{},
-		isLinked: map[AssetVersion]bool{}, isRedirector: map[AssetVersion]bool{},
+		isLinked: map[AssetVersion]bool{}, isRedirector: map[AssetVersion]bool{}, isRedirectorBlob: map[oid.ID]bool{},
 		isReused: map[chain.ScopedCommit]map[filekey.Key]bool{},
 	}
 }
@@ -153,6 +155,9 @@ func (g *AssetGraph) readLinks(scope chain.Scope, key filekey.Key, links *groupL
 			return err
 		}
 		g.isLinked[version], g.isRedirector[version] = true, g.isRedirector[version] || link.Move.IsRedirector
+		if link.Move.IsRedirector {
+			g.isRedirectorBlob[link.Content] = true
+		}
 		added := arrival{commit: chain.ScopedCommit{Commit: link.Revision, Scope: scope.Name}}
 		if move != nil {
 			links.keys.Add(link.Move.Next.Key)
@@ -311,4 +316,25 @@ func (g *AssetGraph) LocateAssets(group []filekey.Key, getSource func(filekey.Ke
 // LocateCommitAssets is LocateAssets for the tree of commit.
 func (g *AssetGraph) LocateCommitAssets(group []filekey.Key, commit oid.ID) (assetPaths, error) {
 	return g.LocateAssets(group, func(filekey.Key) oid.ID { return commit })
+}
+
+// LocateRedirectors is LocateAssets for the redirectors in group. No edit continues a redirector, so its content
+// identifies it, also at the path to which Git's rename detection has applied it in a merge.
+func (g *AssetGraph) LocateRedirectors(
+	group []filekey.Key, getSource func(filekey.Key) oid.ID,
+) (map[oid.ID][]filekey.Key, error) {
+	paths := map[oid.ID][]filekey.Key{}
+	if len(g.isRedirectorBlob) == 0 {
+		return paths, nil
+	}
+	for _, key := range group {
+		at, err := g.ReadSnapshot(getSource(key), key)
+		if err != nil {
+			return nil, err
+		}
+		if blob := at.GetContent(); g.isRedirectorBlob[blob] {
+			paths[blob] = append(paths[blob], key)
+		}
+	}
+	return paths, nil
 }

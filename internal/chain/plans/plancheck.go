@@ -49,8 +49,8 @@ func (t *plannedTree) listInputs(keys []filekey.Key) []oid.ID {
 	return inputs.Values
 }
 
-// checkPlannedTree is the check that guards every plan. It returns the paths of each asset or GUID that tree has more
-// often than any input, and of each asset that tree separates from its sidecar as no input does.
+// checkPlannedTree is the check that guards every plan. It returns the paths of each asset, redirector or GUID that
+// tree has more often than any input, and of each asset that tree separates from its sidecar as no input does.
 // Each such conflict has at least two paths. Taking all of them from one input resolves it.
 func checkPlannedTree(graph *moves.AssetGraph, tree *plannedTree) (conflicts [][]filekey.Key, err error) {
 	keys, isChecked := slices.Clone(tree.keys), map[filekey.Key]bool{}
@@ -67,7 +67,11 @@ func checkPlannedTree(graph *moves.AssetGraph, tree *plannedTree) (conflicts [][
 		if err != nil {
 			return nil, err
 		}
-		conflicts = append(conflicts, duplicates...)
+		redirectorDuplicates, err := listDuplicates(tree, group, graph.LocateRedirectors)
+		if err != nil {
+			return nil, err
+		}
+		conflicts = append(append(conflicts, duplicates...), redirectorDuplicates...)
 	}
 	var sidecars sets.Ordered[filekey.Key]
 	for _, key := range keys {
