@@ -284,7 +284,7 @@ func (o *oracle) recordRetractedDelete(asset string, liveEdits set) {
 // A head at another path can still have its edits, if a user has published the same bytes there as a new file.
 func (o *oracle) recordRetractedCreate(path string, file version, links []link) {
 	isLive := func(other link) bool { return !other.isVoid && other.asset == file.asset }
-	if path == file.asset && !slices.ContainsFunc(links, isLive) {
+	if path == getCreationPath(file.asset) && !slices.ContainsFunc(links, isLive) {
 		o.consents.addPublished(consentDelete, file.asset, file.edits)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -20,6 +21,12 @@ func (w *world) newEditID(filePath string) string {
 	w.editIDs[id] = true
 	return id
 }
+
+// stepSuffixPattern matches what writeAsset adds to the name of an asset whose path another asset had before.
+var stepSuffixPattern = regexp.MustCompile(`@\d+`)
+
+// getCreationPath returns the filePath at which writeAsset created asset.
+func getCreationPath(asset string) string { return stepSuffixPattern.ReplaceAllString(asset, "") }
 
 // writeAsset creates a new asset at filePath, with a sidecar if it is a texture.
 func (w *world) writeAsset(actor *workingCopy, filePath string) {
