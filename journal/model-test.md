@@ -418,3 +418,19 @@ a middle path after one. A sync that deletes a locked file now makes those reque
 
 The oracle is unchanged. The simulated user answers this question correctly, not at random: it keeps the GUID only if the restored revision has a sidecar apart from its asset. With the other answer the
 oracle reports `sidecar-separated`. `submit` still publishes such a sidecar without a question, so its row in the troubleshooting guide stays.
+
+## Seeds 9920106 and 9920122
+
+Both failed on `dc7ac623` with 120 steps, and fail alike with the programs of `d6a1da86`. Both scripts were written by hand from the logs.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 9920106 (`forked`) | A fault of the product. Two scopes moved one asset, and one left a redirector. A stock merge applied that redirector to the other scope's destination. A later `merge --theirs` took it there, and kept it at its first path too. No edit was lost | The check of a plan also counts redirectors. `merge-of-a-redirector-that-a-stock-merge-relocated` |
+| 9920122 (`vanished`) | An error of the oracle. An asset's create was retracted, a user copied the file with `--keep-both`, and a merge took only the copy | `merge-of-a-copy-of-a-retracted-create-at-a-reused-path` |
+
+**The redirector.** The asset graph gives a redirector no identity, so the check could not find two. It now counts the paths of each content that a link records as a redirector, among the paths that
+stored moves connect. A finding joins both paths to one conflict, so the choice takes both from one side. The finding can arise only from the choice; the question then lacks the first path, and the merge lists its delete.
+The push check is unchanged, and accepts a stock merge that has a redirector twice.
+
+**The retracted create.** The oracle lets an asset vanish if all its links at the path of its create are void. It found that path by comparing it with the asset's name, which has a suffix such as `@27`
+if another asset had the path before. It now ignores the suffix, so those assets have the same rule as all others. The report needed a copy that was made after the retract.
