@@ -30,3 +30,31 @@ func TestRescueOfACarriedMoveIncludesTheFileCreatedAtItsEnd(t *testing.T) {
 	bob.expectChanges()
 	bob.expectFile(retractedPath, "crate v0")
 }
+
+func TestConflictingSubmitOfACarryAdvisesARescueThatSelectsIt(t *testing.T) {
+	const harborCopy, docksCopy = "Copies/Harbor.umap", "Copies/Docks.umap"
+	s := newStudio(t)
+	alice, bob, carol := s.startBranch("alice", "props", "main"), s.joinWithClone("bob", "b"), s.join("carol", "c")
+	alice.runCausal("lock", harbor, docks)
+	alice.RunGit("rm", "--quiet", harbor, docks)
+	alice.runCausal("submit", "-m", "Delete the maps")
+	bob.runCausal("lock", "--take", harbor, docks)
+	// Equal content connects the new files to the carried deletes, so the submit publishes those.
+	bob.WriteFile(harborCopy, "harbor v0")
+	bob.WriteFile(docksCopy, "docks v0")
+	bob.RunGit("add", "Copies")
+	bob.RunGit("commit", "--message", "Copy the maps")
+	bob.CommitFile(notes, "bob\n")
+	s.join("admin", "a").runCausal("unlock", "--force", "--reason", "needed", harbor, docks)
+	alice.runCausal("retract", "--branch", "props")
+	carol.edit(harbor, "harbor v1")
+	carol.edit(docks, "docks v1")
+
+	refusal := bob.expectRefusal(exitLocalEdits, "submit")
+
+	require.Contains(t, refusal, "Save them all:  git causal rescue "+docks+" "+harbor+"\n")
+	bob.runCure(refusal)
+	bob.runCausal("submit")
+	s.expectPushed("main", notes, "bob\n")
+	bob.expectFile(harbor, "harbor v1")
+}

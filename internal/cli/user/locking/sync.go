@@ -240,7 +240,7 @@ func (l *Locker) RefuseReplacedLocalEdits(ctx context.Context, local localcarry.
 		return err
 	}
 	isSafe := func(report filestate.FileReport) bool { return report.State != filestate.StateConflict }
-	if err := RefuseUnpushableEdits(slices.DeleteFunc(slices.Clone(reports), isSafe), "Nothing was changed."); err != nil {
+	if err := RefuseUnpushableEdits(slices.DeleteFunc(slices.Clone(reports), isSafe), "Nothing was changed.", advice.Run("git causal rescue")); err != nil {
 		return err
 	}
 	return refuseSupersededVersions(l.repo, local.Changes, reports)
@@ -304,8 +304,8 @@ func refuseSupersededVersions(repo *gitrepo.Repository, changes changeset.LocalF
 	return &blocked
 }
 
-// RefuseUnpushableEdits returns nil if no report is of an edit that cannot land.
-func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) error {
+// RefuseUnpushableEdits returns nil if no report is of an edit that cannot land. rescueCommand sets all such edits aside.
+func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string, rescueCommand advice.Script) error {
 	var refusals []*api.Refusal
 	for _, report := range reports {
 		if report.IsUnpushableEdit() {
@@ -315,7 +315,7 @@ func RefuseUnpushableEdits(reports []filestate.FileReport, consequence string) e
 	if len(refusals) == 0 {
 		return nil
 	}
-	return refusal.AddCommonRemedy(explain.CombineFiles(refusals, consequence), advice.NewRemedy("Save them all", advice.Run("git causal rescue")))
+	return refusal.AddCommonRemedy(explain.CombineFiles(refusals, consequence), advice.NewRemedy("Save them all", rescueCommand))
 }
 
 // applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/locking"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -65,11 +66,7 @@ func (s *submitter) listUnpushableFiles(ctx context.Context, submitted submissio
 		result.Path, result.Lock, result.MissingRevision = first.Path, first.Lock, first.MissingRevision
 	}
 	if len(unpushablePaths) > 0 {
-		// A rescue without paths examines the changes since the last carry, so it selects no file that came with a carry.
-		if len(submitted.IsPublished) == 0 {
-			unpushablePaths = nil
-		}
-		return refusal.AddCommonRemedy(err, advice.NewRemedy("Save the edits that cannot land", advice.Run("git causal rescue", unpushablePaths...)))
+		return refusal.AddCommonRemedy(err, advice.NewRemedy("Save the edits that cannot land", buildRescueCommand(submitted, unpushablePaths)))
 	}
 	return refusal.AddCommonRemedy(err, advice.NewRemedy("Lock them all", advice.Run("git causal lock", paths...)))
 }
@@ -81,5 +78,16 @@ func (s *submitter) explainConflict(ctx context.Context, submitted submission.Su
 		return err
 	}
 	reports, checkError := s.checkSubmission(ctx, submitted)
-	return cmp.Or(checkError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed."), checkout.ExplainError(err))
+	reports = slices.DeleteFunc(reports, func(report filestate.FileReport) bool { return !report.IsUnpushableEdit() })
+	command := buildRescueCommand(submitted, sliceutil.MapSlice(reports, func(report filestate.FileReport) string { return report.Path }))
+	return cmp.Or(checkError, locking.RefuseUnpushableEdits(reports, "Nothing was pushed.", command), checkout.ExplainError(err))
+}
+
+// buildRescueCommand returns the rescue of unpushablePaths. It names them if submitted publishes a carry: a rescue
+// without paths examines the changes since the last carry, so it selects no file that came with one.
+func buildRescueCommand(submitted submission.Submission, unpushablePaths []string) advice.Script {
+	if len(submitted.IsPublished) == 0 {
+		return advice.Run("git causal rescue")
+	}
+	return advice.Run("git causal rescue", unpushablePaths...)
 }
