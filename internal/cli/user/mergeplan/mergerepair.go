@@ -27,12 +27,12 @@ type Repair struct {
 // record the other side's edit as merged. It returns a *rewrite.ConflictError
 // for changes that build on a version which it replaces.
 func RepairBranch(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, shared MergeContext, droppedPaths []string) (Repair, error) {
-	return RepairBranchOnto(ctx, repo, server, shared, droppedPaths, oid.Zero)
+	return RepairBranchOnto(ctx, repo, server, shared, droppedPaths, repo.Head, oid.Zero)
 }
 
-// RepairBranchOnto is RepairBranch on top of the pushed commit onto, unless that is zero.
+// RepairBranchOnto is RepairBranch for tip, which is HEAD or a copy of it, on top of the pushed commit onto, unless that is zero.
 func RepairBranchOnto(
-	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, shared MergeContext, droppedPaths []string, onto oid.ID,
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, shared MergeContext, droppedPaths []string, tip, onto oid.ID,
 ) (Repair, error) {
 	var result Repair
 	isDropped := pathspec.MatchFiles(droppedPaths)
@@ -63,15 +63,15 @@ func RepairBranchOnto(
 		plan.UndecidedPaths = nil
 		return plan.Resolution, plan.getConflictError(merge)
 	}
-	commits, err := positions.ListRewritable(ctx, repo, server, repo.Head)
+	commits, err := positions.ListRewritable(ctx, repo, server, tip)
 	if err != nil {
 		return result, err
 	}
-	replacements, err := repairFastForward(ctx, repo, commits, resolve)
+	replacements, err := repairFastForward(ctx, repo, tip, commits, resolve)
 	if err != nil {
 		return result, err
 	}
-	result.Tip, err = rewrite.Rewrite(ctx, repo, repo.Head, rewrite.Rewriting{
+	result.Tip, err = rewrite.Rewrite(ctx, repo, tip, rewrite.Rewriting{
 		Commits: commits, Onto: onto, Replacements: replacements,
 		DroppedPaths: droppedPaths, Resolve: resolve, RepairsMerges: true,
 	})
@@ -105,11 +105,11 @@ func checkResolutionsOnto(repo *gitrepo.Repository,
 
 // repairFastForward treats an unpushed fast-forward to another branch's commit as the merge
 // that the server takes it for. It maps that commit to its replacement, if it needs one.
-// rewritable is the result of ListRewritable for HEAD.
+// rewritable is the result of ListRewritable for tip.
 func repairFastForward(
-	ctx context.Context, repo *gitrepo.Repository, rewritable []oid.ID, resolve rewrite.Resolver,
+	ctx context.Context, repo *gitrepo.Repository, tip oid.ID, rewritable []oid.ID, resolve rewrite.Resolver,
 ) (map[oid.ID]oid.ID, error) {
-	base, forkPoint := repo.SharedBase, repo.Head
+	base, forkPoint := repo.SharedBase, tip
 	for _, id := range slices.Backward(rewritable) {
 		if id != forkPoint {
 			continue

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/rescue"
@@ -37,11 +38,17 @@ type rescuePlanner struct {
 	dropped    rescue.DropSet
 	// isSquashed reports that the branch becomes one commit, because pushed commits bring in what is refused.
 	isSquashed bool
+	// carries are those of HEAD.
+	carries localcarry.LocalCarries
 }
 
 // rebuiltBranch is the result of one round.
 type rebuiltBranch struct {
 	mergeplan.Repair
+	// source is the commit that was rebuilt: HEAD, or its copy without the carried files that no edit needs.
+	source oid.ID
+	// carry is Tip if that is a new carry of those files, and otherwise zero.
+	carry oid.ID
 	// integrated is repair.tip on top of the server's tip, or zero if the user must merge the two.
 	integrated oid.ID
 	// refusedPaths are the files that keep the result from landing.
@@ -59,6 +66,9 @@ func (r *rescuer) newRescuePlanner(
 		if err != nil {
 			return nil, err
 		}
+	}
+	if p.carries, err = localcarry.ReadCarries(ctx, r.repo, r.server, r.store, branch, r.repo.Head); err != nil {
+		return nil, err
 	}
 	differences, err := r.repo.Trees.Diff(r.repo.SharedBase, r.repo.Head)
 	if err != nil {
@@ -153,10 +163,9 @@ func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch
 }
 
 func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranch, err error) {
-	if p.isSquashed {
-		rebuilt.Tip, err = p.squashBranch(ctx)
-	} else {
-		rebuilt.Repair, err = mergeplan.RepairBranch(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.Files.ListPaths())
+	rebuilt, err = p.removeDroppedChanges(ctx, p.rescuer.repo.Head)
+	if err == nil && (p.isSquashed || len(rebuilt.SquashedSources) > 0) {
+		rebuilt, err = p.separateCarries(ctx, rebuilt)
 	}
 	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		return rebuiltBranch{refusedPaths: conflict.Paths}, nil
@@ -166,7 +175,7 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	}
 	oldTip, newTip := p.rescuer.repo.SharedBase, rebuilt.Tip
 	if !p.tip.IsZero() {
-		rebuilt.integrated, err = p.integrateRepair(ctx, rebuilt.Repair)
+		rebuilt.integrated, err = p.integrateRepair(ctx, rebuilt)
 	}
 	if conflict, isConflict := errors.AsType[*rewrite.ConflictError](err); isConflict {
 		rebuilt.refusedPaths = conflict.StalePaths
@@ -191,22 +200,39 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	return rebuilt, err
 }
 
-// integrateRepair returns repaired on top of the server's tip. If that tip has merged part of a squashed source, the
+// removeDroppedChanges returns source without the changes of the dropped files.
+func (p *rescuePlanner) removeDroppedChanges(ctx context.Context, source oid.ID) (rebuilt rebuiltBranch, err error) {
+	if rebuilt.source = source; p.isSquashed {
+		rebuilt.Tip, err = p.squashBranch(ctx, source)
+	} else {
+		rebuilt.Repair, err = p.repairBranch(ctx, source, oid.Zero)
+	}
+	return rebuilt, err
+}
+
+func (p *rescuePlanner) repairBranch(ctx context.Context, source, onto oid.ID) (mergeplan.Repair, error) {
+	return mergeplan.RepairBranchOnto(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.Files.ListPaths(), source, onto)
+}
+
+// integrateRepair returns rebuilt on top of the server's tip. If that tip has merged part of a squashed source, the
 // squash is repeated on the tip: without their merge base, an asset that one of them moved would keep both paths.
-func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired mergeplan.Repair) (oid.ID, error) {
-	isShared, err := p.hasOtherMergeBase(repaired)
+func (p *rescuePlanner) integrateRepair(ctx context.Context, rebuilt rebuiltBranch) (oid.ID, error) {
+	isShared, err := p.hasOtherMergeBase(rebuilt.Repair)
 	if err != nil {
 		return oid.Zero, err
 	}
 	if isShared {
-		repeated, err := mergeplan.RepairBranchOnto(ctx, p.rescuer.repo, p.rescuer.server, mergeplan.MergeContext{Scope: p.scope}, p.dropped.Files.ListPaths(), p.tip)
+		repeated, err := p.repairBranch(ctx, rebuilt.source, p.tip)
+		if err == nil && !rebuilt.carry.IsZero() {
+			repeated.Tip, err = p.rebaseCarry(ctx, rebuilt.carry, repeated.Tip)
+		}
 		if err == nil {
-			repaired = repeated
+			rebuilt.Repair = repeated
 		} else if _, isConflict := errors.AsType[*rewrite.ConflictError](err); !isConflict {
 			return oid.Zero, err
 		}
 	}
-	return mergeplan.Integrate(ctx, p.rescuer.repo, p.rescuer.server, p.scope, repaired.Tip, p.tip)
+	return mergeplan.Integrate(ctx, p.rescuer.repo, p.rescuer.server, p.scope, rebuilt.Tip, p.tip)
 }
 
 // hasOtherMergeBase reports whether a squash of repaired would have another merge base on the server's tip.
@@ -275,10 +301,10 @@ func (p *rescuePlanner) findRewrittenTip(ctx context.Context, tip oid.ID) (oid.I
 	return mergedTip, nil
 }
 
-// squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.
-func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
+// squashBranch returns one commit on the pushed base with the changes of source that are not dropped, or that base.
+func (p *rescuePlanner) squashBranch(ctx context.Context, source oid.ID) (oid.ID, error) {
 	repo := p.rescuer.repo
-	differences, err := repo.Trees.Diff(repo.SharedBase, repo.Head)
+	differences, err := repo.Trees.Diff(repo.SharedBase, source)
 	differences = slices.DeleteFunc(differences, func(difference trees.Difference) bool {
 		return p.dropped.Files.HasPath(difference.New.Path)
 	})
