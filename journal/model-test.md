@@ -434,3 +434,24 @@ The push check is unchanged, and accepts a stock merge that has a redirector twi
 
 **The retracted create.** The oracle lets an asset vanish if all its links at the path of its create are void. It found that path by comparing it with the asset's name, which has a suffix such as `@27`
 if another asset had the path before. It now ignores the suffix, so those assets have the same rule as all others. The report needed a copy that was made after the retract.
+
+## Seeds 9920110 and 9920145
+
+Both failed on `dc7ac623` with 120 steps, and fail alike with the programs of `d6a1da86`. Both are faults of the product, and the oracle is unchanged. `-shrink` removed no step,
+so their tests were written by hand, in `test/artist`. Both seeds now pass all 120 steps.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 9920110 (`no-progress`) | A new file had the content of a carried delete, so the submit published that delete. It had been retracted, and conflicted with a newer edit. The advice was a `rescue` without paths, which compares with the last carry and saw nothing | The fix for seed 9900023 covered only refusals of the server. A conflict now builds its advice with the same function. `rescuecarry_test.go` |
+| 9920145 (`published-unasked`) | A sync had merged its carry into the branch. `rescue` replaced that merge by a squash, which is an ordinary commit, so the next submit published the carried delete. On a trunk, the server's check of unchosen edits made the submit ask | `rescue` keeps such files out of a squash. `rescuesquashcarry_test.go` |
+
+**The squash.** The rescue's last fallback, which squashes the whole branch, had the same fault. If either squash is needed, the rescue now removes the carried files that no remaining edit needs,
+as a submit does. It rebuilds that copy, and carries the files again on top. The carry's record decides which files those are. These options were rejected without being built:
+
+| Option | Why not |
+|---|---|
+| Give the squash the carry's trailer | A commit with that trailer counts as rewritable even after the server has accepted it |
+| Put the carry below the squash | The squash can have an earlier move that the carry continues, so withholding the carry would publish half of a move |
+| Drop the carry | The user would hold a lock on a file that lacks the head |
+
+A `rescue` without paths still does not select a file that came with a carry. The submit's advice names it.
