@@ -109,8 +109,9 @@ func (o *oracle) recordChoices(change transition) {
 	case restorePattern.MatchString(command):
 		o.recordRestoredVersions(change)
 	case strings.Contains(command, "causal rescue"):
-		o.consents.withdraw(o.listRegainedEdits(change))
+		change.actor.regainedEdits.add(o.listRegainedEdits(change))
 	}
+	o.withdrawRescuedConsents(change.actor)
 	o.recordRestoredCopies(change)
 	o.recordChosenDestination(change)
 	if strings.Contains(label, "keep both") {
@@ -150,6 +151,17 @@ func (o *oracle) recordCopiesOfUnmergedFiles(change transition) {
 			o.copies.addCopy(files, path, o.world.getStepID())
 		}
 	}
+}
+
+// withdrawRescuedConsents withdraws the consents to a loss of actor.regainedEdits. The advice of a rescue can go on to a
+// merge that stops at a conflict. An edit that HEAD lacks then counts only if the working tree has it when the merge ends.
+func (o *oracle) withdrawRescuedConsents(actor *workingCopy) {
+	if actor.state.operation != "" {
+		o.consents.withdraw(actor.regainedEdits.intersect(o.world.observer.readCommit(actor.state.head).files.listEdits()))
+		return
+	}
+	o.consents.withdraw(actor.regainedEdits.intersect(actor.state.files.listEdits()))
+	clear(actor.regainedEdits)
 }
 
 // listRegainedEdits returns the edits that change has added to the working tree. It omits a copy that

@@ -240,15 +240,27 @@ func (c contentStore) parseContent(path, content string) version {
 	return parsed
 }
 
-// resolveConflicts keeps the lines of both sides, each once.
+// resolveConflicts keeps the lines of both sides, each as often as the side that has the most occurrences of it.
+// To remove an occurrence would be a delete that the oracle does not see: if two branches
+// remove different occurrences of an edit, Git's merge applies both deletes.
 func resolveConflicts(content string) string {
-	var resolved strings.Builder
-	isSeen := set{}
-	for line := range strings.Lines(conflictPattern.ReplaceAllString(content, "")) {
-		if !isSeen[line] {
-			resolved.WriteString(line)
+	// counts is indexed by the character of the preceding marker. Lines outside of conflicts count for '>'.
+	counts := map[byte]map[string]int{'<': {}, '|': {}, '=': {}, '>': {}}
+	marker := byte('>')
+	for line := range strings.Lines(content) {
+		if conflictPattern.MatchString(line) {
+			marker = line[0]
+		} else {
+			counts[marker][line]++
 		}
-		isSeen[line] = true
+	}
+	var resolved strings.Builder
+	writtenCounts := map[string]int{}
+	for line := range strings.Lines(conflictPattern.ReplaceAllString(content, "")) {
+		if writtenCounts[line] < counts['>'][line]+max(counts['<'][line], counts['|'][line], counts['='][line]) {
+			resolved.WriteString(line)
+			writtenCounts[line]++
+		}
 	}
 	return resolved.String()
 }

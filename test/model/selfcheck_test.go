@@ -77,6 +77,20 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		o.consents.branch = "props"
 		o.consents.withdraw(set{"0": true, "1": true})
 	}
+	// rescueAndMerge has edit 1 in the working tree during the merge. If endFiles is empty, the merge stays unfinished.
+	rescueAndMerge := func(headFiles, endFiles string) func(*oracle) {
+		return func(o *oracle) {
+			revertV1(o)
+			o.world.observer.commits["head"] = &commit{id: "head", files: parseSnapshot(headFiles)}
+			actor := &workingCopy{regainedEdits: set{"1": true}}
+			actor.state = localState{head: "head", operation: "merge", files: parseSnapshot("f=0,1")}
+			o.withdrawRescuedConsents(actor)
+			if endFiles != "" {
+				actor.state = localState{files: parseSnapshot(endFiles)}
+				o.withdrawRescuedConsents(actor)
+			}
+		}
+	}
 	copyToG := func(o *oracle) { o.copies.addCopy(parseSnapshot("g=0"), "g", 1) }
 	for _, test := range []struct {
 		name         string
@@ -98,6 +112,10 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		{"a restored delete", restoreDelete(set{"0": true, "1": true}), []string{"f=0,1", ""}, rule{}},
 		{"a restored delete of an older version", restoreDelete(set{"0": true}), []string{"f=0,1", ""}, ruleVanished},
 		{"a revert", revertV1, []string{"f=0,1", "f=0"}, rule{}},
+		{"a revert, a rescue of another file and an aborted merge", rescueAndMerge("f=0", "f=0"), []string{"f=0,1", "f=0"}, rule{}},
+		{"a revert, a rescue and a merge that undoes it", rescueAndMerge("f=0", "f=0,1"), []string{"f=0,1", "f=0"}, ruleEditLost},
+		{"a rescued revert and an unfinished merge", rescueAndMerge("f=0,1", ""), []string{"f=0,1", "f=0"}, ruleEditLost},
+		{"a rescued revert and an aborted merge that loses it", rescueAndMerge("f=0,1", "f=0"), []string{"f=0,1", "f=0"}, ruleEditLost},
 		{"a revert that drops a later edit", revertV1, []string{"f=0,1,2", "f=0"}, ruleEditLost},
 		{"a merge that drops a revert", revertV1, []string{"f=0,1", "f=0", "f=0,1"}, ruleUndoLost},
 		{"a restored edit", revertAndRestore, []string{"f=0,1", "f=0", "f=0,1"}, rule{}},
@@ -108,6 +126,19 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		{"a copy that vanishes", copyToG, []string{"f=0 g=0", "f=0"}, ruleVanished},
 	} {
 		require.Equal(t, test.expectedRule, findBrokenRule(test.recordChoice, test.tips...), test.name)
+	}
+}
+
+func TestConflictResolutionKeepsEachSidesOccurrences(t *testing.T) {
+	for _, test := range []struct{ conflict, expected string }{
+		{"a <<<<<<< b ======= c >>>>>>> d", "a b c d"},
+		{"<<<<<<< a b ======= b a >>>>>>>", "a b"},
+		{"a b <<<<<<< ======= a >>>>>>>", "a b a"},
+		{"<<<<<<< b ======= a b a >>>>>>>", "b a a"},
+		{"<<<<<<< a ======= >>>>>>> b <<<<<<< ======= a >>>>>>>", "a b"},
+	} {
+		resolved := resolveConflicts(strings.ReplaceAll(test.conflict, " ", "\n") + "\n")
+		require.Equal(t, strings.Fields(test.expected), strings.Fields(resolved), test.conflict)
 	}
 }
 

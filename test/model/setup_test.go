@@ -56,7 +56,7 @@ func (w *world) newShell(name, user string) shell {
 
 // addCopy creates the directory of a working copy, and runs command in it.
 func (w *world) addCopy(name, user, command string) *workingCopy {
-	created := &workingCopy{shell: w.newShell(name, user), name: name, user: user, resolvedPaths: set{}}
+	created := &workingCopy{shell: w.newShell(name, user), name: name, user: user, resolvedPaths: set{}, regainedEdits: set{}}
 	created.gitDirectory = created.getPath(".git")
 	created.commonDirectory = created.gitDirectory
 	created.mustRun(command)

@@ -94,6 +94,8 @@ type workingCopy struct {
 	deferredAdvice []advice
 	// resolvedPaths are the text files whose conflict markers the user has removed.
 	resolvedPaths set
+	// regainedEdits are those that commands with a rescue have added to the working tree during the unfinished merge.
+	regainedEdits set
 	// ownChanges has the digest of each uncommitted change that the user, a restore or stock Git made, by path.
 	ownChanges map[string]string
 	// accidentalDeletes are those of ownChanges that a failed checkout made. The user denies having made them on purpose.
