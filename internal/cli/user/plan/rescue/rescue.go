@@ -110,15 +110,22 @@ type DropSet struct {
 	Files changeset.LocalFiles
 	// IsCreatedOrDeleted has an entry for each path that differs between the pushed base and HEAD.
 	IsCreatedOrDeleted map[string]bool
-	// groups has, for each changed file, the files that must stay with it.
+	// groups has, for each file that an unpushed commit changes, the files that must stay with it.
 	groups map[filekey.Key][]string
+	// sidecarGroups has the paths of IsCreatedOrDeleted by their filekey.GetGroupKey. groups lacks those that a merge brought in.
+	sidecarGroups map[filekey.Key][]string
 }
 
 // NewDropSet returns an empty set. differences lead from the pushed base to HEAD. encodedGroups are those of the server's preview.
 func NewDropSet(differences []trees.Difference, encodedGroups [][]string) DropSet {
-	set := DropSet{Files: changeset.LocalFiles{}, IsCreatedOrDeleted: map[string]bool{}, groups: map[filekey.Key][]string{}}
+	set := DropSet{
+		Files: changeset.LocalFiles{}, IsCreatedOrDeleted: map[string]bool{},
+		groups: map[filekey.Key][]string{}, sidecarGroups: map[filekey.Key][]string{},
+	}
 	for _, difference := range differences {
 		set.IsCreatedOrDeleted[difference.New.Path] = difference.Old.IsAbsent() || difference.New.IsAbsent()
+		groupKey := filekey.GetGroupKey(filekey.FromPath(difference.New.Path))
+		set.sidecarGroups[groupKey] = append(set.sidecarGroups[groupKey], difference.New.Path)
 	}
 	for _, encoded := range encodedGroups {
 		group := sliceutil.MapSlice(encoded, api.DecodePath)
@@ -129,20 +136,31 @@ func NewDropSet(differences []trees.Difference, encodedGroups [][]string) DropSe
 	return set
 }
 
-// AddPaths adds paths with their groups, and reports whether any is new.
+// AddPaths adds paths and every file that groups and sidecarGroups connect to them, and reports whether any is new.
 func (s DropSet) AddPaths(paths []string) bool {
 	oldCount := len(s.Files)
 	for _, path := range paths {
-		if s.Files.HasPath(path) {
-			continue
-		}
-		s.Files.Add(path)
-		for _, member := range s.groups[filekey.FromPath(path)] {
-			s.Files.Add(member)
-		}
+		s.addConnectedPaths(path)
 	}
 	filestate.AddDirectorySidecars(s.Files, s.IsCreatedOrDeleted, filestate.MatchEveryPath)
 	return len(s.Files) > oldCount
+}
+
+// addConnectedPaths reads each group once, so the time is linear in their sizes.
+func (s DropSet) addConnectedPaths(path string) {
+	isExpanded := map[filekey.Key]bool{}
+	for pending := []string{path}; len(pending) > 0; pending = pending[1:] {
+		if s.Files.HasPath(pending[0]) {
+			continue
+		}
+		s.Files.Add(pending[0])
+		key := filekey.FromPath(pending[0])
+		pending = append(pending, s.sidecarGroups[filekey.GetGroupKey(key)]...)
+		if group := s.groups[key]; len(group) > 0 && !isExpanded[filekey.FromPath(group[0])] {
+			isExpanded[filekey.FromPath(group[0])] = true
+			pending = append(pending, group...)
+		}
+	}
 }
 
 // ListRefusedPaths returns the files of the server's refusals that a rescue must set aside, and whether a merge is left

@@ -75,6 +75,19 @@ func TestDropSetTakesAMoveWhole(t *testing.T) {
 	require.False(t, set.AddPaths([]string{"old"}))
 }
 
+func TestDropSetTakesAnAssetWithItsChangedSidecars(t *testing.T) {
+	var differences []trees.Difference
+	for _, path := range []string{"old.png", "old.png.meta", "new.png", "new.png.import", "other.png", "other.png.meta"} {
+		differences = append(differences, trees.Difference{Old: trees.File{Path: path}, New: trees.File{Path: path}})
+	}
+	connectedPaths := []string{"old.png", "old.png.meta", "new.png", "new.png.import"}
+	for _, path := range connectedPaths {
+		set := NewDropSet(differences, [][]string{{"old.png", "new.png"}})
+		require.True(t, set.AddPaths([]string{path}))
+		require.ElementsMatch(t, connectedPaths, set.Files.ListPaths(), path)
+	}
+}
+
 func TestListRefusedPathsOmitsWhatALockOrAChoiceCures(t *testing.T) {
 	head := &api.Link{}
 	for name, test := range map[string]struct {
