@@ -198,6 +198,7 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 		return false
 	}
 	w.oracle.recordRenameDeletes(actor, before, w.observer.readCommit(oldHead).files, after)
+	w.oracle.recordRedirectedCopies(before, after, oldFiles, actor.state.files)
 	w.oracle.checkApplied(before, after, actor.state.files)
 	return w.finishWork(actor, arguments)
 }
