@@ -475,3 +475,20 @@ The repeated command omits that list, and the push check still refuses such an e
 
 **The repeated move.** The oracle took the consents of a revert or cherry-pick from the applied commit, in which a move deletes nothing. It now also records a delete of one copy, if the working tree had both ends
 with exactly the bytes of that move, and the source became its redirector. An edit at either end gets no consent.
+
+## Seeds 9920009 and 9920085
+
+Both reported `edit-lost` on `dc7ac623`, and alike with the programs of `d6a1da86`. Both were errors of the model, in text that was mergeable at the time. The product is unchanged.
+`-shrink` left 107 and 40 steps after four minutes, so the scripts were written by hand. Each fails with the model from before its change.
+
+| Seed | What happened | Script |
+|---|---|---|
+| 9920009 | A stock rebase repeated a cherry-picked line: `70 94 70`. Two simulated users resolved a conflict with that version and kept each line once, as `70 94` and `94 70`. The merge of those applied both deletes. `git merge-file` gives the same bytes | `merge-of-two-resolutions-of-a-repeated-line` |
+| 9920085 | A user reverted a squash. The advice `rescue && merge` rescued another file, and the merge brought the reverted edit back and stopped at a conflict. The oracle took that for a rescue of the revert. The user aborted the merge and submitted the revert | `submit-of-a-revert-after-a-rescue-and-an-aborted-merge` |
+
+**The repeated line.** The oracle compares sets of edits, so it cannot see the delete of one occurrence. The simulated user now keeps a line as often as the side with the most occurrences.
+The oracle is unchanged. To accept every result of `git merge-file` was rejected: that would also excuse a line merge of a lockable file.
+
+**The aborted merge.** A rescue withdraws the consent to a loss of the edits that it brings back. If the command leaves a merge unfinished, that now happens at once only for the edits that `HEAD` has.
+For the others it happens when the merge ends, if the working tree still has them. So the consent survives only if the edit was in the unfinished merge and is in neither `HEAD` nor its result.
+`TestOracleAcceptsOnlyWhatAUserChose` has that case, and three that must still be reported.
