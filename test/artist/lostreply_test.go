@@ -1,11 +1,14 @@
 package artist_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -121,4 +124,137 @@ func TestSubmitFetchesItsResultFromAnotherReplica(t *testing.T) {
 	alice.runCausal("submit", "-m", "Add a note")
 
 	alice.expectFile(docks, "docks v1")
+}
+
+// submitWithLostReply runs "git causal submit" with arguments in the clone of a, and returns the reported revision. The
+// push with lostPushNumber, which counts from 1, lands, and its reply is dropped after runAfterLanding has returned.
+// No later push reaches the replica until the clone has read the branch, and none at all if failsLaterPushes is set.
+func (s *studio) submitWithLostReply(a artist, lostPushNumber int32, failsLaterPushes bool, runAfterLanding func(), arguments ...string) string {
+	var pushCount atomic.Int32
+	var hasReadBranch atomic.Bool
+	hasLanded, isReplyDue := make(chan struct{}), make(chan struct{})
+	s.routeThroughProxy(a, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			switch pushNumber := pushCount.Add(1); {
+			case pushNumber == lostPushNumber:
+				replica.ServeHTTP(httptest.NewRecorder(), request)
+				close(hasLanded)
+				<-isReplyDue
+				panic(http.ErrAbortHandler)
+			case pushNumber > lostPushNumber && (failsLaterPushes || !hasReadBranch.Load()):
+				panic(http.ErrAbortHandler)
+			}
+		}
+		if strings.HasSuffix(request.URL.Path, "/branch") && pushCount.Load() >= lostPushNumber {
+			hasReadBranch.Store(true)
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() {
+		defer close(isReplyDue)
+		select {
+		case <-hasLanded:
+			runAfterLanding()
+		case <-ctx.Done():
+		}
+	})
+	var result struct{ Revision string }
+	a.readJSON(&result, append([]string{"submit"}, arguments...)...)
+	a.goOnline()
+	return result.Revision
+}
+
+func TestSubmitWhoseReplyIsLostReportsItsOwnRevision(t *testing.T) {
+	t.Parallel()
+	for _, landing := range []string{"fast-forward", "merge by the server", "merge by the clone"} {
+		for _, failsLaterPushes := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, later pushes fail: %t", landing, failsLaterPushes), func(t *testing.T) {
+				s := newStudio(t)
+				bob := s.join("bob", "a")
+				bob.CommitFile(notes, "1\n2\n3\n4\n5\n")
+				bob.runCausal("submit")
+				alice := s.join("alice", "a")
+				alice.runCausal("lock", harbor)
+				alice.WriteFile(harbor, "harbor by alice")
+				alice.WriteFile(notes, "alice\n2\n3\n4\n5\n")
+				lostPushNumber := int32(1)
+				switch landing {
+				case "merge by the server":
+					bob.edit(docks, "docks by bob")
+				case "merge by the clone":
+					bob.CommitFile(notes, "1\n2\n3\n4\nbob\n")
+					bob.runCausal("submit")
+					lostPushNumber = 2
+				}
+
+				var expectedRevision string
+				revision := s.submitWithLostReply(alice, lostPushNumber, failsLaterPushes, func() {
+					bob.RunGit("pull")
+					expectedRevision = bob.GetRevision("HEAD")
+					bob.edit(harbor, "harbor by bob")
+				}, "-m", "Edit the harbor")
+
+				require.Equal(t, expectedRevision, revision)
+				require.Equal(t, expectedRevision, alice.GetRevision("HEAD"))
+				require.Equal(t, bob.GetRevision("HEAD"), alice.GetRevision("origin/main"))
+				alice.expectFile(harbor, "harbor by alice")
+				s.expectPushed("main", harbor, "harbor by bob")
+				s.expectLocks()
+			})
+		}
+	}
+}
+
+// The lock request for a file that was saved during the submit has the reported revision as its base.
+func TestSubmitWhoseReplyIsLostDoesNotRelockAFileThatLacksALaterEdit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "harbor by alice")
+
+	s.submitWithLostReply(alice, 1, false, func() {
+		bob.RunGit("pull")
+		bob.edit(harbor, "harbor by bob")
+		alice.WriteFile(harbor, "harbor saved during the submit")
+	}, "-m", "Edit the harbor")
+
+	alice.expectFile(harbor, "harbor saved during the submit")
+	s.expectLocks()
+}
+
+func TestSubmitWhoseReplyIsLostCreatesItsBranchWithAnUpstream(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.CommitFile(notes, "alice\n")
+	expectedRevision := alice.GetRevision("HEAD")
+
+	revision := s.submitWithLostReply(alice, 1, false, func() {
+		bob.RunGit("fetch")
+		bob.RunGit("switch", "props")
+		bob.CommitFile(notes, "bob\n")
+		bob.runCausal("submit")
+	})
+
+	require.Equal(t, expectedRevision, revision)
+	require.Equal(t, bob.GetRevision("HEAD"), alice.GetRevision("@{upstream}"))
+}
+
+func TestSubmitWhoseReplyIsLostIsResentAfterARestore(t *testing.T) {
+	s, restore := startStudioWithTeamBranch(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("switch", "team")
+	alice.CommitFile(notes, "alice\n")
+	revision := s.submitWithLostReply(alice, 1, false, func() {})
+	alice.RunGit("switch", "main")
+	alice.RunGit("branch", "-D", "team")
+	restore()
+
+	alice.runCausal("resend")
+
+	require.Equal(t, revision, s.getTip("team"))
 }

@@ -36,7 +36,7 @@ func (p *Planner) landRecordedCommit(ctx context.Context, branch api.Branch, req
 	return revision, err
 }
 
-// landCommit pushes request.Commit and returns the revision that contains it. The server merges it with changes
+// landCommit pushes request.Commit and returns the revision by which it landed. The server merges it with changes
 // of other paths. If the branch has changed the same text file, landCommit merges it here. It does so too
 // if only the server's merge is refused, since the server combines trees without their chains.
 func (p *Planner) landCommit(
@@ -51,8 +51,10 @@ func (p *Planner) landCommit(
 		addRetryOptions(err, options)
 	}()
 	commit := request.Commit
+	var pushedCommits []oid.ID
 	for attempt := 1; ; attempt++ {
 		replicaURL := p.server.GetReplicaURL()
+		pushedCommits = append(pushedCommits, request.Commit)
 		revision, failure := p.pushWhenChecked(ctx, branch, request, options)
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
 			unknownOutcome = failure
@@ -72,7 +74,10 @@ func (p *Planner) landCommit(
 		if err == nil && !tip.IsZero() && attempt == 1 {
 			err = guard.RefuseRewrittenSubmit(ctx, p.repo, branch, commit, tip, options)
 		}
-		merged := commit
+		merged, fetchedTip := commit, tip
+		if err == nil && !tip.IsZero() {
+			tip, isStale, err = selectMergeTip(ctx, p.server, current, isStale, fetchedTip)
+		}
 		if err == nil && !tip.IsZero() {
 			merged, err = mergeSubmit(ctx, p.repo, p.server, current, isStale, commit, tip)
 		}
@@ -82,7 +87,10 @@ func (p *Planner) landCommit(
 		case err != nil:
 			return oid.Zero, err
 		case merged == tip:
-			return tip, nil
+			if branch.Tip == "" {
+				_ = gittransfer.RecordPush(ctx, p.repo, branch.Name, fetchedTip) // After a failure, the next submit sets the upstream.
+			}
+			return p.confirmLandedSubmit(ctx, branch.Name, request, pushedCommits, tip)
 		case merged == request.Commit && p.server.GetReplicaURL() == replicaURL && (branch.Tip != "" || current.Tip == ""):
 			return oid.Zero, failure
 		}

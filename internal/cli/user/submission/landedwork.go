@@ -2,32 +2,37 @@ package submission
 
 import (
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gittransfer"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
 )
 
-// mergeSubmit returns the commit that lands commit on tip, the fetched tip of branch: a merge with the parents tip
-// and commit, or the one of them that contains the other. isStale is that of the reply with branch.
+// selectMergeTip returns the tip of branch on which a submit lands, and whether it may be provisional.
+// isStale is that of the reply with branch.
+func selectMergeTip(ctx context.Context, server *connection.Connection, branch api.Branch, isStale bool, fetchedTip oid.ID) (oid.ID, bool, error) {
+	if isStale || fetchedTip.String() == branch.Tip {
+		return fetchedTip, isStale, nil
+	}
+	// A fetched tip can be provisional even at a replica with a majority. This reply is stale until the replay ends.
+	missing, isStale, err := server.ListMissingRevisions(ctx, []api.BranchRevision{{Revision: fetchedTip.String()}})
+	if err != nil || isStale || len(missing) == 0 {
+		return fetchedTip, isStale, err
+	}
+	tip, err := oid.Parse(branch.Tip)
+	return tip, false, err
+}
+
+// mergeSubmit returns the commit that lands commit on tip: a merge with the parents tip and commit,
+// or the one of them that contains the other. tip and isStale are from selectMergeTip.
 func mergeSubmit(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, tip oid.ID,
-) (_ oid.ID, err error) {
-	// A fetched tip can be provisional even at a replica with a majority. This reply is stale until the replay ends.
-	if !isStale && tip.String() != branch.Tip {
-		var missing []api.BranchRevision
-		if missing, isStale, err = server.ListMissingRevisions(ctx, []api.BranchRevision{{Revision: tip.String()}}); err != nil {
-			return oid.Zero, err
-		}
-		if !isStale && len(missing) > 0 {
-			if tip, err = oid.Parse(branch.Tip); err != nil {
-				return oid.Zero, err
-			}
-		}
-	}
+) (oid.ID, error) {
 	switch base, err := repo.Ancestry.FindMergeBase(commit, tip); {
 	case err != nil:
 		return oid.Zero, err
@@ -49,4 +54,40 @@ func mergeSubmit(
 		return oid.Zero, err
 	}
 	return rewrite.CommitSubmitMerge(ctx, repo, merge, resolution)
+}
+
+// confirmLandedSubmit returns the revision by which a submit has landed, although none of its pushes was acknowledged.
+// pushedCommits has the commit of each attempt, and tip, which can have later submits, contains the first.
+//
+// It repeats the push that has landed. That changes no branch, and its reply has the revision, the released locks and
+// the acknowledgement for "git causal resend". If the repetition fails, the history of tip gives the revision.
+func (p *Planner) confirmLandedSubmit(
+	ctx context.Context, branchName string, request gittransfer.PushRequest, pushedCommits []oid.ID, tip oid.ID,
+) (oid.ID, error) {
+	for _, request.Commit = range slices.Backward(pushedCommits) {
+		if hasLanded, err := p.repo.Ancestry.IsAncestor(request.Commit, tip); err != nil {
+			return oid.Zero, err
+		} else if hasLanded {
+			break
+		}
+	}
+	request.Ref, request.KnownTip = api.SubmitRefPrefix+branchName, oid.Zero
+	if revision, err := p.Pusher.Push(ctx, request); err == nil && p.repo.Objects.Has(revision) {
+		return revision, nil
+	}
+	return findLandingCommit(p.repo, request.Commit, tip)
+}
+
+// findLandingCommit returns the oldest commit on the first-parent line of tip that contains commit, an ancestor of tip.
+func findLandingCommit(repo *gitrepo.Repository, commit, tip oid.ID) (oid.ID, error) {
+	for {
+		parents, err := repo.Ancestry.ListParents(tip)
+		if err != nil || len(parents) == 0 {
+			return tip, err
+		}
+		if isInParent, err := repo.Ancestry.IsAncestor(commit, parents[0]); !isInParent || err != nil {
+			return tip, err
+		}
+		tip = parents[0]
+	}
 }
