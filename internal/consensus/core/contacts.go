@@ -19,7 +19,10 @@ const (
 	// linkFailureRetention is how long a link counts as unreliable after a failure.
 	linkFailureRetention = 5 * time.Minute
 	// unreliableLinkTimeout replaces the silence timeout where the successor's link to the lost member is unreliable.
-	unreliableLinkTimeout = 10 * time.Second
+	// It leaves time for the handover within the 10 s that docs/guarantees.md promises.
+	unreliableLinkTimeout = 8 * time.Second
+	// maxLinkFailureGap is the shortest gap that counts as a cut, and not as a failure of an unreliable link.
+	maxLinkFailureGap = 10 * time.Second
 )
 
 // contact is a period of the local clock in which messages passed between two members in both directions.
@@ -51,12 +54,12 @@ func (c *Core) extendContact(peer *peerState, reachableAt time.Duration) {
 
 // recordLinkFailure runs at the end of a gap in the contact with peer. It counts the gap if peer is a read or cache
 // replica, and both ends kept their contact with the leader, so that only this link failed. It ignores a gap that began
-// while this replica led, so that any series of cuts at the leader is cured, and one of unreliableLinkTimeout or more.
+// while this replica led, so that any series of cuts at the leader is cured, and one of maxLinkFailureGap or more.
 func (c *Core) recordLinkFailure(peer *peerState) {
 	leader, gapStart := c.getPeerByID(c.leaderID), peer.reachableAt
 	// A ping that a cut has delayed sets reachableAt to a time within that cut. The rest of the cut is no new gap.
 	isNewGap := gapStart >= peer.gapEndedAt
-	if leader == nil || !c.isActiveReader(peer.name) || !isNewGap || gapStart <= c.placement.ledAt || c.now-gapStart >= unreliableLinkTimeout {
+	if leader == nil || !c.isActiveReader(peer.name) || !isNewGap || gapStart <= c.placement.ledAt || c.now-gapStart >= maxLinkFailureGap {
 		return
 	}
 	reported := getReportedContact(leader, peer.memberID)

@@ -160,7 +160,7 @@ func TestOtherFaultsDoNotMakeTheLinksOfACacheUnreliable(t *testing.T) {
 	}
 }
 
-func TestCutIsCuredAfterTenSecondsIfEveryOtherLinkOfAReaderIsUnreliable(t *testing.T) {
+func TestCutIsCuredWithinTenSecondsIfEveryOtherLinkOfAReaderIsUnreliable(t *testing.T) {
 	t.Parallel()
 	for _, role := range []core.Role{core.RoleReader, core.RoleCache} {
 		runWithReader(t, 1, role, func(w *world, d *replica) {
@@ -168,8 +168,8 @@ func TestCutIsCuredAfterTenSecondsIfEveryOtherLinkOfAReaderIsUnreliable(t *testi
 			w.cutLinkFor(w.replicas[1], d, time.Second)
 			w.cutLinkFor(w.replicas[2], d, time.Second)
 			w.setCut(a, d, true)
-			if w.runUntil(9*time.Second, func() bool { return a.getStatus().Leader != "a" }) {
-				failRun("leadership left a within 9 s of the cut")
+			if w.runUntil(7*time.Second, func() bool { return a.getStatus().Leader != "a" }) {
+				failRun("leadership left a within 7 s of the cut")
 			}
 			w.requireWithin(2*time.Second, "d has a majority", func() bool { return d.getStatus().HasQuorum })
 			d.commitCommands(1)
