@@ -91,8 +91,12 @@ func ConvertError(err error) error {
 		return err
 	case errors.Is(err, gitstore.ErrInvalid):
 		return api.Refusef(api.CodeInvalid, "%v", err)
-	case errors.Is(err, peerset.ErrUnavailable):
+	case errors.Is(err, peerset.ErrQuorumLost):
 		return state.RefuseWithoutQuorum(err)
+	case errors.Is(err, peerset.ErrUnavailable):
+		// The replica may have a majority. The code makes a forwarded submit run at its sender, or become provisional.
+		return api.Refusef(api.CodeNoQuorum, "This office's replica cannot reach a majority of the replicas, or one that has "+
+			"the request's objects (%v). Nothing was changed.\nRepeat the request when they answer.", err)
 	case errors.Is(err, gitstore.ErrMissingObject):
 		return api.Refusef(api.CodeUnavailable, "This replica cannot answer until a peer supplies data: %v. Nothing was changed.", err)
 	}
