@@ -49,7 +49,7 @@ Everything ran at normal priority on 10 of 32 shared cores, which were 59 to 78%
 | 8, cut links | 194ec48e | 140 to 180 | 54 | 29,889 | 4 | Passed |
 | 9 | 194ec48e | 60 to 120 | 249 | 114,008 | 22 | Failed: findings 2 and 3 |
 | 10, upgrade | 194ec48e | 50 to 130 | 274 | 129,341 | 24 | Failed: finding 5 |
-| 11, with the seed of 9 | f8cb495e | 60 to 140 | 249 | 116,105 | 22 | Passed |
+| 11, with the seed of 9 | f8cb495e | 60 to 140 | 249 | 116,105 | 22 | Passed with a limit of 11 s. With 10 s, 54 requests fail it: finding 3 |
 
 No upgrade run passed as first checked, and none followed the fix of finding 2. Two earlier attempts recorded nothing, because of errors in the scripts. A full run tests about 180 rules, and fails if any of 172 named ones has no case.
 
@@ -67,13 +67,32 @@ and the requests at a cache in the first seconds of a cut, if both followers hav
 |---|---|---|
 | 1 | A degraded leader did not confirm a submit, and a collection had deleted its upload. The local repetition found that, but answered `outcome_unknown`. The manual promises `missing_object` | Fixed: after the fence, any refused file proves that the first copy has not landed. `TestUnconfirmedSubmitWithAMissingLFSObjectIsRefused` failed before |
 | 2 | A replica with a majority refused a submit as `no_quorum`. A collection deleted the last copy of its LFS object between the count of copies and the voters' fetch | Fixed: a failed fetch is followed by another count. `TestConfirmReportsAnObjectAsMissingIfItsLastCopyIsCollectedMeanwhile` failed before |
-| 3 | A cache with unreliable links refused requests for 10.65 s of a cut. The manual said 10 s, which is when the handover begins | The manual now says 11 s, and the rule follows it. The product is unchanged |
+| 3 | A cache with unreliable links refused requests for 10.65 s of a cut. The manual said 10 s, which is when the handover begins | Fixed: the handover begins after 8 s. The author had first raised the limit to 11 s in the manual and in the rule. Both are back at 10 s |
 | 4 | A replica with a full disk cannot save a grant that it answered as unknown. If it is restarted before it has room, the lock stays. A log line in run 2 showed this. Run 4 did not reproduce it, but a script with a one-way cut did, and its control without the full disk did not | Not fixed, and now among [the limits of P1](../docs/guarantees.md#limits). A preallocated file would hold only some grants, and none on a copy-on-write file system |
-| 5 | A `git causal submit` took 6 s at a leader with slow syncs. It reported as its revision a later tip, which had two more edits of the file by other users. Its own edit was on `main`, intact | Not fixed, and a [known issue](../docs/known-issues.md). The likely cause is that `landCommit` returns the fetched tip if that has the commit after a failed attempt. A test that dropped one reply did not reproduce it. Its rule is now separate from the one for `main`, and as strict |
+| 5 | A `git causal submit` took 6 s at a leader with slow syncs. It reported as its revision a later tip, which had two more edits of the file by other users. Its own edit was on `main`, intact | Fixed: see [below](#the-revision-of-a-submit-whose-reply-was-lost). Its rule is now separate from the one for `main`, and as strict |
+
+### The revision of a submit whose reply was lost
+
+If the fetched tip had the commit after a failed attempt, `landCommit` returned that tip. One dropped reply does not reproduce it, because the transport repeats the push once.
+The tests named `TestSubmitWhoseReplyIsLost` drop every push until the clone reads the branch, and let another user submit first.
+
+| Use of the revision | Before the fix |
+|---|---|
+| The result, and the update of the working copy | They had the later tip |
+| The base of the lock request for a file that was saved during the submit | **The lock was granted, although the file lacked another user's edit.** That broke P3 |
+| The record for `resend` | None was written, so a push that no local branch follows was not sent again after a restore |
+| The upstream of a new branch | It was not set |
+| The release | Correct: without a reply, it is a request of its own |
+
+The clone now repeats the push that has landed, and the server's reply gives the revision and the record. If that fails too, the clone takes the oldest commit on the tip's first-parent line
+that contains the pushed one, and writes no record. That rule alone would differ from the direct reply for a large submit, whose revision can be a second parent.
+
+By reading, a second path had the same effect: if the fetched tip was provisional and the committed one had the commit, the clone submitted the committed tip. It shares the fix, and has no test.
+The server never names a later tip: a repetition gets the recorded merge, or else the commit itself. So a new command that follows a lost merge by the clone reports the user's commit, not that merge.
 
 ## Corrections of the check
 
-Each was made after a failed run, by the checker's author, and nobody else has reviewed them. Corrections 1, 3 and 7 exclude cases.
+Each was made after a failed run, by the checker's author. Corrections 1, 3 and 7 exclude cases.
 
 | | The check | Why that was wrong | Now |
 |---|---|---|---|
@@ -84,6 +103,21 @@ Each was made after a failed run, by the checker's author, and nobody else has r
 | 5 | Took a stock clone's `HEAD` for the submitted revision, and only repeated a refused push | eb6fd39c rebased submits. The changelog says to run the printed reset and cherry-pick | It reads `submitted as`, and runs that advice |
 | 6 | Compared the saves between that reset and its cherry-pick | They are one command line | It compares them at its end |
 | 7 | Rejected exit code 1 of a submit that had landed when the upgrade stopped all replicas | That was the client of eb6fd39c, and the changelog lists the change | Counted as an exception, only before the upgrade |
+
+### Review
+
+The reviewer wrote none of the checker, read each correction in its code, and checked the records of runs 7, 9 and 11 again. The recorder was not run.
+
+| | Verdict |
+|---|---|
+| 1 | Sound. It excuses 36 of the 53 `missing_object` refusals in those runs, which are now counted as exceptions. In each, a parent was the tip of a push that was answered as provisional. Git sends a parent that the replica does not advertise, and the recorder's clients do not |
+| 2 | Stricter than before |
+| 3 | The refusal is right, since P3 needs the base. **The exception was too wide:** it applied during any fault, also one cut link or a flood. Now the fault must have hit every replica that has the commit. Its one case in those runs, at a killed replica, remains. The message claimed a lost majority, and now also names an unavailable object. The code stays `no_quorum`, on which the routing of submits depends, and [the API's table](../docs/api.md) has that cause |
+| 4 | Sound: the manual says to poll |
+| 5, 6 | Sound: the manual names `submitted as`, and the changelog the advice. The advice's first commands must succeed, and the saves are compared after its last |
+| 7 | The case is sound: its command began before the upgrade, and has the old wording. **The exception was too wide:** it also covered a new client that started during the restart. Now it needs the old wording |
+
+None of the seven hid a broken promise. The limit of 11 s, which was not listed among them, did.
 
 ## Not covered
 

@@ -70,3 +70,6 @@ messages, so these tests now delay them instead.
 
 **The cost.** After brief failures of a member's links to both followers within 5 minutes, a cut at the leader makes that member refuse requests for about 9 s.
 Handovers continue until each follower has seen a failure, and gaps that affect only the leader's link still move leadership each time.
+
+**The timeout is now 8 s.** With 10 s, [the third check](independent-fault-check-3.md#findings) saw refusals for 10.65 s, because the handover only begins then. 9 s would leave 0.35 s of slack.
+Gaps of up to 10 s still mark a link. The simulation's tests of saturated caches and unreliable links pass with 5 seeds. The table above was not measured again; its gaps are at most 4 s.
