@@ -74,12 +74,9 @@ func (p *Planner) landCommit(
 		if err == nil && !tip.IsZero() && attempt == 1 {
 			err = guard.RefuseRewrittenSubmit(ctx, p.repo, branch, commit, tip, options)
 		}
-		merged, fetchedTip := commit, tip
+		merged := commit
 		if err == nil && !tip.IsZero() {
-			tip, isStale, err = selectMergeTip(ctx, p.server, current, isStale, fetchedTip)
-		}
-		if err == nil && !tip.IsZero() {
-			merged, err = mergeSubmit(ctx, p.repo, p.server, current, isStale, commit, tip)
+			merged, tip, err = mergeSubmit(ctx, p.repo, p.server, current, isStale, commit, tip)
 		}
 		switch {
 		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !isAcceptable(ctx, p.repo, p.server, current.Scope, tip, merged)):
@@ -87,10 +84,7 @@ func (p *Planner) landCommit(
 		case err != nil:
 			return oid.Zero, err
 		case merged == tip:
-			if branch.Tip == "" {
-				_ = gittransfer.RecordPush(ctx, p.repo, branch.Name, fetchedTip) // After a failure, the next submit sets the upstream.
-			}
-			return p.confirmLandedSubmit(ctx, branch.Name, request, pushedCommits, tip)
+			return p.confirmLandedSubmit(ctx, branch, request, pushedCommits, tip)
 		case merged == request.Commit && p.server.GetReplicaURL() == replicaURL && (branch.Tip != "" || current.Tip == ""):
 			return oid.Zero, failure
 		}

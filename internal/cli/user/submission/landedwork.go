@@ -28,22 +28,25 @@ func selectMergeTip(ctx context.Context, server *connection.Connection, branch a
 	return tip, false, err
 }
 
-// mergeSubmit returns the commit that lands commit on tip: a merge with the parents tip and commit,
-// or the one of them that contains the other. tip and isStale are from selectMergeTip.
+// mergeSubmit returns the tip from selectMergeTip, and the commit that lands commit on it: a merge with
+// the parents tip and commit, or the one of them that contains the other.
 func mergeSubmit(
-	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, tip oid.ID,
-) (oid.ID, error) {
+	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, fetchedTip oid.ID,
+) (merged, tip oid.ID, err error) {
+	if tip, isStale, err = selectMergeTip(ctx, server, branch, isStale, fetchedTip); err != nil {
+		return oid.Zero, oid.Zero, err
+	}
 	switch base, err := repo.Ancestry.FindMergeBase(commit, tip); {
 	case err != nil:
-		return oid.Zero, err
+		return oid.Zero, tip, err
 	case base == tip || (base == commit && isStale): // Only the server knows whose provisional push has added commit.
-		return commit, nil
+		return commit, tip, nil
 	case base == commit:
-		return tip, nil
+		return tip, tip, nil
 	}
 	merge, err := rewrite.MergeCommits(ctx, repo, commit, tip)
 	if err != nil {
-		return oid.Zero, err
+		return oid.Zero, tip, err
 	}
 	merge.IsSubmit = true
 	resolution, err := mergeplan.NewResolver(ctx, repo, server, branch.Scope)(merge)
@@ -51,9 +54,10 @@ func mergeSubmit(
 		err = mergeplan.CheckRelocations(ctx, repo, commit, tip)
 	}
 	if err != nil {
-		return oid.Zero, err
+		return oid.Zero, tip, err
 	}
-	return rewrite.CommitSubmitMerge(ctx, repo, merge, resolution)
+	merged, err = rewrite.CommitSubmitMerge(ctx, repo, merge, resolution)
+	return merged, tip, err
 }
 
 // confirmLandedSubmit returns the revision by which a submit has landed, although none of its pushes was acknowledged.
@@ -62,7 +66,7 @@ func mergeSubmit(
 // It repeats the push that has landed. That changes no branch, and its reply has the revision, the released locks and
 // the acknowledgement for "git causal resend". If the repetition fails, the history of tip gives the revision.
 func (p *Planner) confirmLandedSubmit(
-	ctx context.Context, branchName string, request gittransfer.PushRequest, pushedCommits []oid.ID, tip oid.ID,
+	ctx context.Context, branch api.Branch, request gittransfer.PushRequest, pushedCommits []oid.ID, tip oid.ID,
 ) (oid.ID, error) {
 	for _, request.Commit = range slices.Backward(pushedCommits) {
 		if hasLanded, err := p.repo.Ancestry.IsAncestor(request.Commit, tip); err != nil {
@@ -71,7 +75,10 @@ func (p *Planner) confirmLandedSubmit(
 			break
 		}
 	}
-	request.Ref, request.KnownTip = api.SubmitRefPrefix+branchName, oid.Zero
+	if branch.Tip == "" {
+		_ = gittransfer.RecordPush(ctx, p.repo, branch.Name, tip) // The push has landed, so a missing upstream must not fail it.
+	}
+	request.Ref, request.KnownTip = api.SubmitRefPrefix+branch.Name, oid.Zero
 	if revision, err := p.Pusher.Push(ctx, request); err == nil && p.repo.Objects.Has(revision) {
 		return revision, nil
 	}
