@@ -44,11 +44,11 @@ func TestRaftStreamNamesBothEnds(t *testing.T) {
 	if _, err := io.WriteString(outgoing, "vote"); err != nil {
 		t.Fatal(err)
 	}
-	outgoing.Close()
 	var expectedErr error
-	if a.IsLinkLong("b") {
+	if peer.IsStreamCompressed(outgoing) {
 		expectedErr = io.ErrUnexpectedEOF // A busy machine makes loopback look long. A compressed stream ends inside its frame.
 	}
+	outgoing.Close()
 	received, err := io.ReadAll(incoming)
 	require.ErrorIs(t, err, expectedErr)
 	require.Equal(t, "vote", string(received))

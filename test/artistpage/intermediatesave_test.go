@@ -108,7 +108,11 @@ func TestSaveByRenameShowsNoDeleteAndLeavesNoTemporaryFile(t *testing.T) {
 	bob.blockStatus()
 
 	// These are Blender's steps. The page has handled each before the next one starts.
-	bob.Shell.WriteFile(temporaryPath, "the second save")
+	// The watch of the directory starts after the first status is shown, and no status can make up for an earlier write.
+	testcluster.WaitUntil(t, "a write causes a file event", func() bool {
+		require.NoError(t, os.WriteFile(bob.GetPath(temporaryPath), []byte("the second save"), 0o600))
+		return bob.evaluateScript(`String(!!document.querySelector(%s))`, selectOwnRow(temporaryPath)) == "true"
+	})
 	bob.waitForText(selectOwnRow(temporaryPath), "Harbor.umap@")
 	require.NoError(t, os.Rename(bob.GetPath(harbor), bob.GetPath(backupPath)))
 	bob.waitForText(selectOwnRow(backupPath), "Harbor.umap1")
