@@ -225,3 +225,24 @@ func TestOnlyANewEditCancelsAQueuedForcedRelease(t *testing.T) {
 	alice.runCausal("status")
 	studio.expectLocks(harbor + ":alice")
 }
+
+func TestConflictingEditsAreListedAfterAReconnectionThatAsksForTheScope(t *testing.T) {
+	studio := newStudio(t)
+	carol := studio.joinWithClone("carol", "a")
+	carol.runCausal("scope", "create", "release")
+	bob := studio.joinWithClone("bob", "a")
+	bob.RunGit("switch", "--no-track", "--create", "fix")
+	bob.WriteFile(harbor, "harbor by bob")
+	bob.WriteFile(notes, "bob\n")
+	bob.goOffline()
+	bob.RunExpectingFailure("offline", "git", "causal", "submit", "-m", "Edit", notes)
+	carol.edit(harbor, "harbor v1")
+	bob.goOnline()
+
+	refusal := bob.RunExpectingFailure("If it will land in default", "git", "causal", "submit", "-m", "Edit", notes)
+	bob.runCure(refusal)
+
+	require.Contains(t, bob.runCausal("submit", "-m", "Edit", notes), "edit of "+harbor+" conflicts with a newer edit")
+	require.NotContains(t, bob.runCausal("lock", docks), harbor)
+	studio.expectPushed("fix", notes, "bob\n")
+}

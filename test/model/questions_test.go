@@ -24,45 +24,29 @@ var (
 // localBranch is a branch of the clone whose common Git directory is clone.
 type localBranch struct{ clone, name string }
 
-// runJoiningBranch runs command, and answers once each if it asks for the scope of a new branch, or whether a pushed branch is the user's
-// branch of that name. It always is, because all users share one set of branches. The rules then judge the last repetition of command.
+// runJoiningBranch runs command, and answers once if it asks whether a pushed branch is the user's branch of that
+// name, or for the scope of a new branch. It always is, because all users share one set of branches. The rules then judge the repeated command.
 // needless describes a question that the command should not have asked, or is empty.
 func (w *world) runJoiningBranch(actor *workingCopy, command string, environment ...string) (_ result, needless string) {
 	finished, needless := actor.runConfirmingChanges(command, environment...)
-	// The answer about the name also decides the scope, so no question may follow it.
-	if answer := findAnswer(finished, defaultScopeLabel); answer != "" && finished.exitCode != 0 {
-		if !w.isForkPointInRelease(actor) {
-			return finished, "for the scope of a branch, although only one scope has its fork point"
-		}
-		// A stock push is repeated whole. It is idempotent after the advice, which has created the branch.
-		command = command[max(findFailedProductCommand(command, finished), 0):]
-		if finished, needless = actor.runConfirmingChanges(answer+" && "+command, environment...); needless != "" {
-			return finished, needless
-		}
-	}
-	answer, start := findAnswer(finished, joinBranchLabel), findFailedProductCommand(command, finished)
-	if answer == "" || start < 0 {
-		return finished, needless
-	}
-	if branch := actor.mustRun("git branch --show-current"); !w.separateBranches[localBranch{actor.commonDirectory, branch}] {
-		return finished, "whether " + branch + " is the pushed branch, which it was created from or pushed to"
-	}
-	return actor.runConfirmingChanges(answer+" && "+command[start:], environment...)
-}
-
-// findAnswer returns the first command that the output of finished advises with label, or "".
-func findAnswer(finished result, label string) string {
+	start := strings.Index(command, "git causal "+getProductVerb(finished.failedCommand))
 	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
-		if match[1] == label {
-			return match[2]
+		if match[1] == defaultScopeLabel && finished.exitCode != 0 {
+			if !w.isForkPointInRelease(actor) {
+				return finished, "for the scope of a branch, although only one scope has its fork point"
+			}
+			// A stock push is repeated whole. It is idempotent after the advice, which has created the branch.
+			return actor.runConfirmingChanges(match[2]+" && "+command[max(start, 0):], environment...)
 		}
+		if match[1] != joinBranchLabel || start < 0 {
+			continue
+		}
+		if branch := actor.mustRun("git branch --show-current"); !w.separateBranches[localBranch{actor.commonDirectory, branch}] {
+			return finished, "whether " + branch + " is the pushed branch, which it was created from or pushed to"
+		}
+		return actor.runConfirmingChanges(match[2]+" && "+command[start:], environment...)
 	}
-	return ""
-}
-
-// findFailedProductCommand returns the index in command of the git-causal command at which finished failed, or -1.
-func findFailedProductCommand(command string, finished result) int {
-	return strings.Index(command, "git causal "+getProductVerb(finished.failedCommand))
+	return finished, needless
 }
 
 // isForkPointInRelease reports whether releaseBranch has the nearest first-parent ancestor of HEAD that a shared branch has.

@@ -33,7 +33,7 @@ type Ledger struct {
 	SeenVersion uint64 `json:"seen_version,omitempty"`
 	// SeenEpoch is at most the epoch of SeenVersion. Empty means api.FirstEpoch.
 	SeenEpoch string `json:"seen_epoch,omitempty"`
-	// WasOffline reports that the last command did not reach a majority.
+	// WasOffline reports that the last command did not reach a majority, or could not yet report the edits that now conflict.
 	WasOffline bool `json:"was_offline"`
 	// ConfirmedMerge is the last merge commit in which the user chose to discard an edit.
 	ConfirmedMerge string `json:"confirmed_merge,omitempty"`

@@ -156,8 +156,12 @@ func (r *Reconciler) Connect(ctx context.Context) (Contact, error) {
 }
 
 // ReportConflicts sends a notice for each local edit that can no longer land.
+// While the branch's scope is ambiguous, it leaves that to the next command. A command that needs the scope asks for it itself.
 func (r *Reconciler) ReportConflicts(ctx context.Context) error {
 	files, err := r.checker.CheckChanges(ctx)
+	if api.GetCode(err) == api.CodeAmbiguousScope {
+		return r.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.WasOffline = true })
+	}
 	for _, file := range files {
 		if file.IsUnpushableEdit() {
 			r.reporter.Notify(notice.New(notice.KindConflict, file.Path, advice.GetMessage(file.RefuseUnpushableEdit())))
