@@ -174,6 +174,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [An independent check of the rebuilt client](independent-check-of-the-client.md)
 - [An independent check of the speed work on the grant path](independent-check-of-the-grant-path.md)
 - [An independent check of the last fixes](independent-check-of-the-last-fixes.md)
+- [A review of changed tests, and of three fixes from model seeds](review-of-changed-tests.md)
 - [A third independent check: the release, with real clones, sign-in and a restore](independent-fault-check-3.md)
 - [A second independent check: degraded replicas, webhooks, access and LFS](independent-fault-check-2.md)
 - [An independent check of degraded replicas, quotas and merged submits](independent-fault-check.md)

@@ -463,15 +463,15 @@ All three failed on `dc7ac623` with 120 steps, and fail alike with the programs 
 | Seed | What happened | Test |
 |---|---|---|
 | 9920023 (`sidecar-separated`) | A fault of the product. A merge brought in a pushed delete of an asset and its sidecar, and the trunk refused it as unchosen. The advised `rescue` of the sidecar put back only that | `TestRescueOfAMergedDeleteTakesTheAssetWithItsSidecar` |
-| 9920011 (`harmless-refused`) | An error of the model. `submit` asked for the scope of an unpushed branch, and then about the server's branch of that name. The simulated user answered only the first question | `submit-asks-for-the-scope-and-about-the-name` |
+| 9920011 (`harmless-refused`) | A fault of the product, first taken for one of the model. `submit` asked for the scope of an unpushed branch, and then about the server's branch of that name. The simulated user answered only the first question | `submit-after-a-reconnection-asks-one-question` |
 | 9920095 (`vanished`) | An error of the oracle. A user kept both ends of a move with `--keep-both`, and then repeated the move with `git revert`. Its redirector replaced one of the two copies | `revert-repeats-a-move-onto-a-kept-copy` |
 
 **The rescue.** It took its groups from the server's preview, which has only the changes of unpushed commits with one parent. It now also joins an asset and its sidecars among all paths that differ
 from the pushed base, and follows both kinds of group transitively. Naming the asset had the same fault. The first test did not reproduce it: a plain merge gains the links' own revision, so nothing is refused.
 It needs a branch that was rewritten after the delete.
 
-**The two questions.** The user now answers each once, the scope first, and each must still be needed. The scope comes first only after a reconnection, when `submit` lists the edits that now conflict.
-The repeated command omits that list, and the push check still refuses such an edit.
+**The two questions.** The scope came first only after a reconnection, when `submit` lists the edits that now conflict, and the repeated command omitted that list.
+The simulated user was first changed to answer both. [A review](review-of-changed-tests.md) undid that: the list now waits until the scope is known, and asks nothing.
 
 **The repeated move.** The oracle took the consents of a revert or cherry-pick from the applied commit, in which a move deletes nothing. It now also records a delete of one copy, if the working tree had both ends
 with exactly the bytes of that move, and the source became its redirector. An edit at either end gets no consent.
