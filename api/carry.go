@@ -64,4 +64,6 @@ type CarriedFile struct {
 	IsUnlanded bool `json:"is_unlanded"`
 	// IsBranchDeleted reports an unlanded link whose branch no longer exists, and whose content the revision lacks.
 	IsBranchDeleted bool `json:"is_branch_deleted"`
+	// HasBranch reports that the link's branch exists in this scope and has a tip, whether or not the link has landed.
+	HasBranch bool `json:"has_branch,omitempty"`
 }

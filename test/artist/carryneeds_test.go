@@ -90,6 +90,38 @@ func TestCarryTakesReferencedAssetsAndNamesReferencedScripts(t *testing.T) {
 	studio.expectChangedPaths(mainTip, harbor, lamp, lamp+".meta", texture, texture+".import")
 }
 
+func TestAdvisedMergeBringsAReferencedScriptOfADeletedBranch(t *testing.T) {
+	const script = "Scripts/Flicker.cs"
+	for name, isLanded := range map[string]bool{"unlanded": false, "landed": true} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
+			bob.RunGit("switch", "-c", "lighting")
+			bob.submitFiles(map[string]string{"Notes.txt": "notes"})
+			lightingTip := bob.GetRevision("HEAD")
+			alice.RunGit("switch", "-c", "props")
+			alice.runCausal("lock", harbor)
+			alice.submitFiles(map[string]string{
+				harbor: "guid: " + scriptGUID, script: "class Flicker {}", script + ".meta": formatMeta(scriptGUID, ""),
+			})
+			revision := alice.GetRevision("HEAD")
+			if isLanded {
+				alice.RunGit("push", "origin", "HEAD:main")
+			}
+			alice.RunGit("push", "origin", ":props")
+
+			require.Contains(t, bob.runCausal("lock", "--take", harbor), "git causal merge "+revision)
+			require.Contains(t, bob.expectRefusal(exitUsage, "merge", "--squash", revision), "needs a branch")
+			bob.runCausal("merge", revision)
+			bob.runCausal("submit")
+
+			alice.RunGit("fetch", "origin")
+			changedPaths := alice.RunGit("diff", "--name-only", lightingTip, "origin/lighting")
+			require.ElementsMatch(t, []string{harbor, script, script + ".meta"}, strings.Fields(changedPaths))
+		})
+	}
+}
+
 func TestSyncSaysWhichReferenceNeedsAMove(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")

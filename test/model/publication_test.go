@@ -60,7 +60,7 @@ func (c *publicationChecker) checkTransition(change transition) {
 	}
 	commands := strings.Split(command, " && ")
 	if match := landingPattern.FindStringSubmatch(commands[len(commands)-1]); match != nil && change.result.exitCode == 0 {
-		c.removeMergedCarries(change, change.oldTips[match[2]])
+		c.removeMergedCarries(change, change.getMergeSource(match[2]))
 	}
 	if c.isFullyPushed(actor) {
 		delete(c.editedPaths, actor.commonDirectory)

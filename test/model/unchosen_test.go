@@ -70,12 +70,23 @@ func (o *oracle) recordTakenVersions(change transition) {
 	for _, path := range o.listKnownPaths() {
 		digest := actor.state.files[path].digest
 		isInSource := strings.Contains(command, "causal merge") && slices.ContainsFunc(strings.Fields(command), func(word string) bool {
-			return change.oldTips[word] != "" && o.world.observer.readCommit(change.oldTips[word]).files[path].digest == digest
+			source := change.getMergeSource(word)
+			return source != "" && o.world.observer.readCommit(source).files[path].digest == digest
 		})
 		if changed[path] || isInSource {
 			o.takenVersions[takenVersion{actor.commonDirectory, path, digest}] = true
 		}
 	}
+}
+
+var fullCommitIDPattern = regexp.MustCompile(`^[0-9a-f]{40}$`)
+
+// getMergeSource returns the commit that argument, a branch or a commit id, names in "git causal merge", or "".
+func (t transition) getMergeSource(argument string) string {
+	if fullCommitIDPattern.MatchString(argument) {
+		return argument
+	}
+	return t.oldTips[argument]
 }
 
 // takenVersion is a version that the user of clone has asked git-causal for.

@@ -117,10 +117,12 @@ func renderCarriedFile(origin *locks.WorkingCopy, file plans.CarriedFile, reques
 	}
 	err = linkreport.MarkUnlanded(origin.Session, origin.Rules, file.File, rendered)
 	branch, _ := origin.Keys.Branch(state.BranchPrefix + link.Branch).Get(origin.Reader)
+	ref, _ := origin.Keys.Ref(state.BranchPrefix + link.Branch).Get(origin.Reader)
 	isUnlanded := rendered.IsUnlanded
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
 		Group: file.Group, ReplacesUnknown: file.ReplacesUnknown,
 		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && !file.KeepsContent && branch.Scope != origin.Scope,
+		HasBranch: branch.Scope == origin.Scope && !ref.Tip.IsZero(),
 	}, err
 }

@@ -81,7 +81,7 @@ type MergeResult struct {
 	NextCommand advice.Script `json:"next_command"`
 }
 
-// Merge merges a branch of the server into the current one, without pushing. It
+// Merge merges a branch of the server, or a commit by its full id, into the current one, without pushing. It
 // also corrects the unpushed merges that Git has already made.
 func (m *Merger) Merge(ctx context.Context, options merge.Options) (MergeResult, error) {
 	name := m.repo.TrimBranchPrefix(cmp.Or(options.Source, m.repo.Branch))
@@ -154,8 +154,8 @@ type mergeJob struct {
 	mergeplan.MergeContext
 	// Theirs is the source's tip. It is zero for a branch that no longer exists, whose merges can still be corrected.
 	Theirs oid.ID
-	// isForeign reports a source in another scope.
-	isForeign bool
+	// isForeign reports a source that is no branch of this scope. isCommit reports that SourceBranch is a commit id.
+	isForeign, isCommit bool
 	// ours is HEAD with its merges corrected. merged has conflict markers if plan has textConflicts.
 	ours, Merged oid.ID
 	Plan         mergeplan.MergePlan
@@ -199,6 +199,13 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options merge.Op
 	}
 	if name == m.repo.Branch {
 		return job, nil
+	}
+	if commit, err := oid.Parse(name); err == nil && !commit.IsZero() {
+		if options.Squash {
+			return job, advice.Refuse(refusal.CodeUsage, "--squash needs a branch, and "+name+" is a commit id.")
+		}
+		job.Theirs, job.isCommit = commit, true
+		return job, m.server.FetchCommits(ctx, nil, m.repo.Objects.ListMissing([]oid.ID{commit}))
 	}
 	merges, err := history.ListUnpushedMerges(ctx, m.repo, m.repo.Head)
 	if err == nil && len(merges) == 0 {
@@ -258,7 +265,12 @@ func (m *Merger) BuildMerge(ctx context.Context, job *mergeJob) error {
 		return nil
 	}
 	merge.Conflicts = plan.TextConflicts
-	subject += " branch " + job.SourceBranch + " into " + m.repo.Branch + "\n"
+	if job.isCommit {
+		subject += " commit "
+	} else {
+		subject += " branch "
+	}
+	subject += job.SourceBranch + " into " + m.repo.Branch + "\n"
 	if job.IsSquash {
 		subject += "\n" + submission.SquashTrailer + job.Theirs.String() + "\n"
 	} else if trailers, err := m.formatKeepTrailers(ctx, job, plan); err != nil {

@@ -19,13 +19,13 @@ import (
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options merge.Options
 	command := &cobra.Command{
-		Use:   "merge [BRANCH]",
+		Use:   "merge [BRANCH | COMMIT]",
 		Short: "Merge a branch, keeping the later edit of each file",
 		Long: `Merge a branch of the server, keeping the later edit of each file.
 
 It takes the locks that a merge from another scope needs, and corrects unpushed
 merges that Git has made. Without BRANCH it merges the current branch's new commits.
-It pushes nothing.`,
+COMMIT is a full commit id, for work whose branch is deleted. It pushes nothing.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: invocation.WithResult(a, renderMerge, func(ctx context.Context, clone *workspace.Workspace, arguments []string) (merging.MergeResult, error) {
 			if len(arguments) > 0 {

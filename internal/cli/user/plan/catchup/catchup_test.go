@@ -36,6 +36,8 @@ func TestConfirm(t *testing.T) {
 	requested := func(link api.Link) api.CarriedFile { return api.CarriedFile{Link: link, Reason: api.CarryRequested} }
 	replacing, abandoned := requested(edit), requested(edit)
 	replacing.ReplacesUnknown, abandoned.IsBranchDeleted = true, true
+	replacingWithoutBranch := replacing
+	replacing.HasBranch = true
 	duplicating, undecided, large := newPlan(requested(edit)), newPlan(requested(edit)), newPlan()
 	duplicating.Conflicts, undecided.UndecidedFiles = [][]string{{harbor, docks}}, []RelatedFile{{docks, requested(edit)}}
 	for number := range localcarry.MaxUnconfirmedFiles + 2 {
@@ -64,6 +66,7 @@ func TestConfirm(t *testing.T) {
 		"deleted branch":                    {plan: newPlan(abandoned), head: edit, expected: "its branch props is gone"},
 		"many files":                        {plan: large, head: edit, expected: "would change"},
 		"edit from before locks":            {plan: newPlan(replacing), head: edit, expected: "git causal merge props"},
+		"the same on a deleted branch":      {plan: newPlan(replacingWithoutBranch), head: edit, expected: "git causal merge " + edit.Revision},
 		"that edit, after a pushed merge":   {plan: newPlan(replacing), head: edit, facts: LinkFacts{IsInParent: true, IsInHead: true}, expected: "git causal restore"},
 		"unpushed merge has replaced it":    {plan: newPlan(replacing), head: edit, facts: LinkFacts{IsInHead: true}},
 		"unpushed merge has kept it":        {plan: newPlan(replacing), head: edit, facts: LinkFacts{IsInHead: true, HeadHasParentContent: true}, expected: "git causal restore"},

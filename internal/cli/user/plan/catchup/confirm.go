@@ -70,20 +70,20 @@ func (p Plan) Confirm(request Request, carried map[filekey.Key]carry.File, facts
 // refuseReplacingLinks returns nil unless p would replace an edit that its parent has from outside the chain: from a time when
 // the file needed no lock, or before an import. An edit that an unpushed merge has already replaced needs no choice.
 func (p Plan) refuseReplacingLinks(request Request, carried map[filekey.Key]carry.File, facts Facts) *api.Refusal {
-	var links []api.Link
+	var files []api.CarriedFile
 	for _, file := range p.ListNewFiles(carried) {
 		known := facts.getLink(&file.Link)
 		hasUnpushedMerge := !known.IsInParent && known.IsInHead && facts.IsParentInHead
 		// If HEAD has the version of the parent, its merge with the carry takes the carried version.
 		if file.ReplacesUnknown && (!hasUnpushedMerge || known.HeadHasParentContent) {
-			links = append(links, file.Link)
+			files = append(files, file)
 		}
 	}
-	if len(links) == 0 {
+	if len(files) == 0 {
 		return nil
 	}
-	first := facts.getLink(&links[0])
-	return refuseReplacedEdits(request, links, facts.Parent, first.IsInParent || first.IsInHead)
+	first := facts.getLink(&files[0].Link)
+	return refuseReplacedEdits(request, files, facts.Parent, first.IsInParent || first.IsInHead)
 }
 
 // refuseConflicts returns nil unless a file that p takes anew is in one of p.Conflicts, and request lacks KeepBoth.
@@ -107,7 +107,7 @@ func (p Plan) refuseConflicts(request Request, carried map[filekey.Key]carry.Fil
 		}
 		lines := advice.Message{"Taking the latest edit " + problem + ". Nothing was taken or locked.", explain.DescribeLink(&file.Link)}
 		if !file.IsBranchDeleted {
-			lines = append(lines, advice.NewRemedy("If you lack that revision, merge its branch and choose a side", advice.Run("git causal merge", file.Link.Branch)))
+			lines = append(lines, advice.NewRemedy("If you lack that revision, merge its branch and choose a side", advice.Run("git causal merge", getMergeSource(file))))
 		}
 		refusal := *request.Behind[0]
 		refusal.Files = request.Behind

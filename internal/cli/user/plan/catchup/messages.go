@@ -55,8 +55,8 @@ func (p Plan) DescribeMergeableReferences() advice.Message {
 	slices.Sort(paths)
 	source := first.Revision
 	for _, file := range p.Files {
-		if file.Link.Revision == first.Revision && !file.IsBranchDeleted {
-			source = file.Link.Branch
+		if file.Link.Revision == first.Revision {
+			source = getMergeSource(file)
 		}
 	}
 	return advice.Message{
@@ -64,6 +64,14 @@ func (p Plan) DescribeMergeableReferences() advice.Message {
 			", which your branch lacks or has in another version. Mergeable files are not taken.",
 		advice.NewRemedy("If you need them, merge all of that work into your branch", advice.Run("git causal merge", source)),
 	}
+}
+
+// getMergeSource returns the argument of a "git causal merge" that brings the revision of file.
+func getMergeSource(file api.CarriedFile) string {
+	if file.HasBranch {
+		return file.Link.Branch
+	}
+	return file.Link.Revision
 }
 
 // describeReference returns a sentence that names the reference for which files has link, or "" if there is none.
@@ -87,13 +95,13 @@ func describeReference(files []api.CarriedFile, link *api.Link) string {
 	return sentence
 }
 
-// refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and links, which lack them.
-// isMerged reports that parent or HEAD descends from the first of links, so that a merge would change nothing.
-func refuseReplacedEdits(request Request, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
+// refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and files, which lack them.
+// isMerged reports that parent or HEAD descends from the revision of files[0], so that a merge would change nothing.
+func refuseReplacedEdits(request Request, files []api.CarriedFile, parent oid.ID, isMerged bool) *api.Refusal {
 	confirmed := request.Options
 	confirmed.Take = true
-	paths := sliceutil.MapSlice(links, func(link api.Link) string { return link.Path })
-	keepAdvice := advice.NewRemedy("Merge that branch, and choose the version", advice.Run("git causal merge", links[0].Branch))
+	paths := sliceutil.MapSlice(files, func(file api.CarriedFile) string { return file.Link.Path })
+	keepAdvice := advice.NewRemedy("Merge that branch, and choose the version", advice.Run("git causal merge", getMergeSource(files[0])))
 	if isMerged {
 		keepAdvice = advice.NewRemedy("Lock it, and keep your branch's version as a new edit", confirmed.BuildCommand(), explain.BuildRestoreCommand(parent.String(), paths...))
 	}
@@ -102,7 +110,7 @@ func refuseReplacedEdits(request Request, links []api.Link, parent oid.ID, isMer
 	advice.SetMessage(&result,
 		"Your branch edited "+refusal.DescribePaths(paths)+
 			" while it needed no lock, and the latest version lacks that edit.",
-		explain.DescribeLink(&links[0]),
+		explain.DescribeLink(&files[0].Link),
 		"Nothing was taken or locked.",
 		keepAdvice,
 		advice.NewRemedy("Or discard your branch's edit, if it is obsolete", confirmed.BuildCommand()))
