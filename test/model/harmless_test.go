@@ -31,6 +31,8 @@ type expectation struct {
 	mayConflict bool
 	// mayAskAboutRelated allows the question whether a carry takes related files.
 	mayAskAboutRelated bool
+	// mayAskAboutReturns has the paths to which the product may report that the locked file has moved back.
+	mayAskAboutReturns []string
 }
 
 // harmlessChecker judges one command by the state before it.
@@ -70,7 +72,11 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 		return expectation{}
 	}
 	if match := singleLockPattern.FindStringSubmatch(command); match != nil {
-		return expectation{reason: c.explainLock(match[2], match[1] != ""), mayAskAboutRelated: c.lacksRelatedFile(match[2])}
+		expected := expectation{reason: c.explainLock(match[2], match[1] != ""), mayAskAboutRelated: c.lacksRelatedFile(match[2])}
+		if expected.reason != "" {
+			expected.mayAskAboutReturns = c.listReplacedRedirectors(match[2])
+		}
+		return expected
 	}
 	if match := landingPattern.FindStringSubmatch(command); match != nil {
 		return c.expectMerge(match[2])
@@ -90,6 +96,11 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 	}
 	if expected.mayAskAboutRelated && strings.Contains(change.result.output, " --with-related ") {
 		return
+	}
+	for _, path := range expected.mayAskAboutReturns {
+		if strings.Contains(change.result.output, "copied or moved to "+path+" ") && strings.Contains(change.result.output, " --take ") {
+			return
+		}
 	}
 	w.statistics.record("harmless: "+summarizeCommand(change.advice.command), change.result.exitCode == 0)
 	state := change.actor.state
@@ -127,6 +138,27 @@ func (c harmlessChecker) lacksRelatedFile(path string) bool {
 		}
 	}
 	return false
+}
+
+// listReplacedRedirectors returns the paths at which an asset replaced a redirector to path, in the revision of a
+// link of path that the working copy lacks. The revert of a move onto an existing file has the same evidence.
+func (c harmlessChecker) listReplacedRedirectors(path string) (paths []string) {
+	links := c.readLinks(path)
+	index := slices.IndexFunc(links, func(candidate link) bool { return candidate.digest == c.actor.state.files[path].digest })
+	for _, later := range links[index+1:] {
+		if later.author == "" {
+			continue
+		}
+		revision := c.observer.readCommit(later.revision)
+		for _, parent := range revision.parents {
+			for other, oldVersion := range c.observer.readCommit(parent).files {
+				if newVersion := revision.files[other]; oldVersion.redirectTarget == path && newVersion.digest != "" && newVersion.redirectTarget == "" {
+					paths = append(paths, other)
+				}
+			}
+		}
+	}
+	return paths
 }
 
 // getTip returns the tip of the actor's branch on the server, or base if there is none.
