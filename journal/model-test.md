@@ -492,3 +492,25 @@ The oracle is unchanged. To accept every result of `git merge-file` was rejected
 **The aborted merge.** A rescue withdraws the consent to a loss of the edits that it brings back. If the command leaves a merge unfinished, that now happens at once only for the edits that `HEAD` has.
 For the others it happens when the merge ends, if the working tree still has them. So the consent survives only if the edit was in the unfinished merge and is in neither `HEAD` nor its result.
 `TestOracleAcceptsOnlyWhatAUserChose` has that case, and three that must still be reported.
+
+## Seeds 9930028 and 9930029
+
+The scripts were written by hand from the logs. Both seeds now pass all 120 steps.
+
+| Seed | What happened | Script |
+|---|---|---|
+| 9930029 (`no-progress`) | A fault of the product, also with the programs of `d6a1da86`. A taken edit referred to a script, and its branch was deleted. The advice was `git causal merge REVISION`, but that command took only branches | `merge-of-a-referenced-script-of-a-deleted-branch` |
+| 9930028 (`harmless-refused`) | The oracle expected too much. A squash from another scope edited a file and put another asset over the redirector to it. The server recorded a move back, so `lock --sync` asked for `--take` | `sync-of-an-edit-squashed-with-a-replaced-redirector` |
+
+**The merge.** `git causal merge` now takes a full commit id. It treats that source like another scope's, so it makes a merge commit, and it refuses `--squash`.
+Three cures of a sync name a merge. They also named the link's branch if the link had landed and its branch was deleted, which is the usual end of a branch.
+The carry plan now says whether the branch exists, and they name the revision otherwise. A branch that was created again under the same name still counts as the link's.
+The model now reads a commit id as the source of a chosen merge. Rejected without being built: `git restore --source`, which overwrites the branch's own edits of the script,
+and a push of the revision to a new branch, which leaves that branch behind.
+
+**The replaced redirector.** The recorded move is false, but the commit has the same changes as the revert of a move onto an existing file: two edits, one of them over a redirector
+that names the other. Without that move a sync could take one half of the revert, and lose the asset. So the product is unchanged, and asks. The oracle allows only that question,
+only about that path, and only if a link that the working copy lacks has such a revision. It reads that from the commits, and not from the server's moves.
+
+**Open.** In step 105 of seed 9930029, the push that a branch's deletion advises for its orphaned edits failed in a partial clone. The output was "missing object",
+as for `git lfs push --all` in [exact-resend.md](exact-resend.md). No rule reports it, and it was not reduced.
