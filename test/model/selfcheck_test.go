@@ -167,6 +167,9 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		mergeUndoneCode = "1 bob switch branch=props\n2 bob create finish=submit path=Code/new.cs\n" +
 			"3 alice squash branch=props finish=submit kind=git\n4 bob delete finish=submit lock=none path=Code/new.cs\n" +
 			"5 alice merge branch=props finish=submit kind=causal\n"
+		// dropAutostash stops a rebase that has an autostash, and deletes that in the advised command.
+		dropAutostash = `[ "$2" != x ] || exec rm .git/rebase-merge/autostash; ` +
+			`git commit --allow-empty -m fault; git rebase --autostash --exec false HEAD~; echo 'Try this:  git causal rescue x'; exit 5`
 		// failSecondCommand lacks the exit code of the second advised command.
 		failSecondCommand = `[ "$2" = x ] || { echo 'Try this:  git fetch && git causal rescue x'; exit 5; }; exit `
 	)
@@ -177,6 +180,7 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 	}{
 		{ruleEditLost, "submit", `real "$@" && real lock Art/a.uasset && git checkout HEAD~ Art && real "$@"`, editA},
 		{ruleEditDestroyed, "submit", "git reset --hard", editA},
+		{ruleEditDestroyed, "rescue", dropAutostash, "1 alice edit finish=none lock=none path=game.cpp\n2 alice rescue seed=1\n"},
 		{ruleUndoLost, "submit", `real "$@" && git checkout HEAD~ Art && real "$@"`, "1 alice delete finish=submit lock=plain path=Art/a.uasset\n"},
 		{ruleSubmitCopied, "submit", `git commit --amend -m copy && real "$@"`, "1 alice edit finish=commit lock=plain path=Art/a.uasset\n2 alice edit finish=submit lock=plain path=Art/b.uasset\n"},
 		{ruleHarmlessRefused, "merge", "exit 6", mergeUndoneCode},

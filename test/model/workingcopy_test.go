@@ -114,7 +114,9 @@ type localState struct {
 	// tips are the commits of the local branches, by name.
 	tips    map[string]string
 	stashes []string
-	files   snapshot
+	// autostashes has the stash of an unfinished "git rebase --autostash". Git applies it when the rebase ends, and does not list it.
+	autostashes []string
+	files       snapshot
 	// operation is the unfinished Git command, or "".
 	operation string
 }
@@ -162,6 +164,7 @@ func (c *workingCopy) readState(contents contentStore) localState {
 	for line := range strings.Lines(readOptionalFile(filepath.Join(c.commonDirectory, "logs", "refs", "stash"))) {
 		state.stashes = append(state.stashes, strings.Fields(line)[1])
 	}
+	state.autostashes = strings.Fields(readOptionalFile(filepath.Join(c.gitDirectory, "rebase-merge", "autostash")))
 	return state
 }
 

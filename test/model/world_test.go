@@ -224,7 +224,7 @@ func (w *world) listRoots() []string {
 	roots := slices.Collect(maps.Values(w.tips))
 	for _, current := range w.copies {
 		roots = slices.AppendSeq(append(roots, current.state.head), maps.Values(current.state.tips))
-		for _, stash := range current.state.stashes {
+		for _, stash := range slices.Concat(current.state.stashes, current.state.autostashes) {
 			// The other parents are the index and the untracked files.
 			roots = append(append(roots, stash), w.observer.readCommit(stash).parents[1:]...)
 		}
