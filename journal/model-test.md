@@ -514,3 +514,20 @@ only about that path, and only if a link that the working copy lacks has such a 
 
 **Open.** In step 105 of seed 9930029, the push that a branch's deletion advises for its orphaned edits failed in a partial clone. The output was "missing object",
 as for `git lfs push --all` in [exact-resend.md](exact-resend.md). No rule reports it, and it was not reduced.
+
+## Seed 9930122
+
+It reported `edit-destroyed`, and alike with the programs of `d6a1da86`. That was an error of the oracle, and the product is unchanged.
+
+After another user's forced push, `submit` advised `git rebase --autostash --onto`, which stopped at a text conflict. Git keeps the uncommitted edits in `rebase-merge/autostash` until the rebase ends,
+and the oracle read only the reflog of `refs/stash`. It now counts that commit as a stash while the file exists, so the edit must be elsewhere after the command that ends the rebase. The seed passes all 120 steps.
+
+| Test | What it shows |
+|---|---|
+| `advised-rebase-that-stops-with-an-autostash` | The case in eight steps. It fails with the earlier oracle |
+| `TestEachInvariantFindsAFaultyProgram/edit-destroyed-by-rescue` | The oracle reports a program that deletes the autostash |
+| `TestAdvisedRebaseThatStopsKeepsUncommittedEdits` | An asset's edit is back after `--continue`, `--skip`, `--abort` and `git causal abort`, and in the stash after `--quit` |
+| `TestAdvisedRebaseWhoseAutostashConflictsPublishesNoMarkers` | Git exits with 0 if the autostash conflicts. The chained `submit` publishes only commits, and `submit -m` refuses |
+
+**A wrong guess.** `git causal prune` does not read an autostash, so it seemed able to delete such an edit's LFS object. A test of rebases and merges in four worktrees passed without a change:
+`prune` deletes only objects that an accepted commit references.
