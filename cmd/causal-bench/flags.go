@@ -129,17 +129,13 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
 	set.IntVar(&flags.local.CacheCount, "cache-replicas", 0, "non-voting replicas that keep 1 GiB of LFS objects")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
-	set.StringVar(&flags.local.SecondProcess.Traffic, "second-process", "",
-		"add a non-voting process to each office, for fetches, lists and watchers (reads), or for pushes and uploads too (all)")
-	set.IntVar(&flags.local.SecondProcess.CoreCount, "second-cores", 0, "cores of each office that only its second process uses; 0 shares all")
-	set.IntVar(&flags.local.SecondProcess.Niceness, "second-nice", 0, "niceness of the second processes")
 	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(0),
 		"memory_limit of each replica; 0 selects 8GiB, or 1536MiB at scale small")
 	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
 	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it; with --cluster, reuse the loaded repository")
 	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
-	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cache-replicas", "second-process", "cores", "causald", "data-dir"} {
+	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cache-replicas", "cores", "causald", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch and mixed, kill the leader halfway through")
@@ -169,9 +165,6 @@ func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (tes
 	for _, benchmark := range benchmarks {
 		if benchmark.HasNoLinks && f.manifestPath == "" && options.Local.Links != "" {
 			return options, errors.New(benchmark.Name + " is defined without link delay; pass --rtt " + load.NoLinks)
-		}
-		if f.local.SecondProcess.Traffic != "" && (f.scenario.KillsLeader || benchmark.Name != "mixed" && benchmark.Name != "crunch") {
-			return options, errors.New("--second-process applies only to mixed and crunch, without --kill-leader")
 		}
 		if benchmark.NeedsLocalCluster && f.manifestPath != "" {
 			return options, errors.New(benchmark.Name + " stops replicas or changes links, so it cannot use --cluster")

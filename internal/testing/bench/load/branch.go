@@ -186,14 +186,14 @@ func (d *Driver) sendPush(
 // pushOnce omits api.PushOptionLand for a release that lacks it, and that accepts the same push without it.
 func (d *Driver) pushOnce(office int, user *protocol.User, push protocol.Push) (messages string, err error) {
 	if !d.lacksLandOption.Load() {
-		messages, err = d.Offices[office].getPushReplica().Endpoint.Push(user, push)
+		messages, err = d.Offices[office].Endpoint.Push(user, push)
 		if err == nil || !strings.Contains(err.Error(), `Push option "`+api.PushOptionLand+`" is unknown`) {
 			return messages, err
 		}
 		d.lacksLandOption.Store(true)
 	}
 	push.Options = slices.DeleteFunc(slices.Clone(push.Options), func(option string) bool { return option == api.PushOptionLand })
-	return d.Offices[office].getPushReplica().Endpoint.Push(user, push)
+	return d.Offices[office].Endpoint.Push(user, push)
 }
 
 func isProvisional(messages string) bool { return strings.Contains(messages, api.ProvisionalPrefix) }
@@ -246,5 +246,5 @@ func (d *Driver) uploadWithFailover(ctx context.Context, office int, user *proto
 
 func (d *Driver) uploadOnce(ctx context.Context, office int, user *protocol.User, object repogen.LFSObject) error {
 	identity := client.Object{OID: object.Pointer.OID, Size: object.Pointer.Size}
-	return d.newUploadClient(office, user).UploadObject(ctx, identity, bytes.NewReader(object.Content))
+	return d.NewClient(office, user).UploadObject(ctx, identity, bytes.NewReader(object.Content))
 }

@@ -126,7 +126,7 @@ func (m *mixedTraffic) runBulkRound(ctx context.Context, metrics *metrics, round
 
 // uploadInBatches uploads objects to one office as Git LFS does.
 func (d *Driver) uploadInBatches(ctx context.Context, office int, artist *artist, objects []repogen.LFSObject) error {
-	apiClient := d.newUploadClient(office, artist.user)
+	apiClient := d.NewClient(office, artist.user)
 	batches := slices.Collect(slices.Chunk(objects, lfsBatchSize))
 	return RunConcurrently(ctx, len(batches), concurrentBatchCount, func(ctx context.Context, index int) error {
 		batch := batches[index]

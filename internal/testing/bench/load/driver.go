@@ -36,10 +36,6 @@ type Office struct {
 	// Endpoint and URL are unset in a Target with IsLockOnly.
 	Endpoint *protocol.Endpoint
 	URL      string
-	// SecondProcess, if set, is a colocated replica that receives the office's fetches, lock lists and watchers.
-	SecondProcess *Office
-	// PushesToSecondProcess sends it the pushes and LFS uploads too.
-	PushesToSecondProcess bool
 }
 
 // Target is a running server.
@@ -55,12 +51,8 @@ type Target struct {
 
 // NewClient returns an API client of one office that does not retry.
 func (t *Target) NewClient(office int, user *protocol.User) *client.Client {
-	return t.newClientForURL(t.Offices[office].URL, user)
-}
-
-func (t *Target) newClientForURL(replicaURL string, user *protocol.User) *client.Client {
 	apiClient, err := client.New(client.Config{
-		ReplicaURLs: []string{replicaURL}, Repository: t.Repository,
+		ReplicaURLs: []string{t.Offices[office].URL}, Repository: t.Repository,
 		User: user.Name, Token: user.Token, HTTPClient: sharedHTTPClient,
 	})
 	if err != nil {
@@ -72,7 +64,7 @@ func (t *Target) newClientForURL(replicaURL string, user *protocol.User) *client
 // CloseIdleConnections lets a replica stop without waiting for connections that never sent a request.
 func (t *Target) CloseIdleConnections() {
 	sharedHTTPClient.CloseIdleConnections()
-	for _, office := range t.listReplicas() {
+	for _, office := range t.Offices {
 		office.Endpoint.Close()
 	}
 }

@@ -128,9 +128,7 @@ func (s *Session) pushTimed(kind kind, branch *Branch, commit Commit, pack [][]b
 }
 
 func (s *Session) advertiseRefs() error {
-	_, err := s.driver.Retry(s.Office, func(office int) error {
-		return s.driver.Offices[office].getPushReplica().Endpoint.AdvertiseForPush(s.User)
-	})
+	_, err := s.driver.Retry(s.Office, func(office int) error { return s.driver.Offices[office].Endpoint.AdvertiseForPush(s.User) })
 	return err
 }
 

@@ -37,7 +37,7 @@ func (m *mixedTraffic) planFetch(random *rand.Rand) task {
 			known = generated[len(generated)-1+fetch.knownIndex]
 		}
 		_, err := driver.Retry(artist.office, func(office int) (err error) {
-			endpoint := driver.Offices[office].getReadEndpoint()
+			endpoint := driver.Offices[office].Endpoint
 			if fetch.tip, fetch.isStale, err = endpoint.FindTip(
 				artist.user,
 				"refs/heads/",

@@ -15,7 +15,7 @@ func (d *Driver) planFetch(random *rand.Rand) task {
 	return func(metrics *metrics, scheduled record.Time) error {
 		acknowledgedIndex, _ := branch.findRevision(branch.GetTip().ID)
 		_, err := d.Retry(office, func(office int) error {
-			endpoint := d.Offices[office].getReadEndpoint()
+			endpoint := d.Offices[office].Endpoint
 			tip, isStale, err := endpoint.FindTip(user, "refs/heads/", branch.Name)
 			if err != nil {
 				return err
@@ -44,7 +44,7 @@ func (d *Driver) planList(random *rand.Rand) task {
 	office, user := random.IntN(len(d.Offices)), d.Users[random.IntN(len(d.Users))]
 	return func(metrics *metrics, scheduled record.Time) error {
 		_, err := d.Retry(office, func(office int) error {
-			count, isStale, err := d.Offices[office].getReadEndpoint().CountLocks(user, d.StandingUser.Name)
+			count, isStale, err := d.Offices[office].Endpoint.CountLocks(user, d.StandingUser.Name)
 			if err == nil && !isStale && count != len(d.standingGrants) {
 				return fmt.Errorf("replica %s lists %d of the %d standing locks", d.Offices[office].Name, count, len(d.standingGrants))
 			}

@@ -66,14 +66,13 @@ func (d *Driver) PushBatches(ctx context.Context, user *protocol.User, batches [
 
 // WaitForObjects returns once every office serves the generated branches. A push waits only for a majority.
 func (d *Driver) WaitForObjects(ctx context.Context) error {
-	replicas := d.listReplicas()
-	return RunConcurrently(ctx, len(replicas), len(replicas), func(ctx context.Context, index int) error {
+	return RunConcurrently(ctx, len(d.Offices), len(d.Offices), func(ctx context.Context, office int) error {
 		for _, batch := range d.Repository.Batches {
 			branch := batch.Branches[len(batch.Branches)-1]
 			err := WaitUntil(ctx, BulkPushTimeout, func() error {
-				tip, _, err := replicas[index].Endpoint.FindTip(d.StandingUser, "refs/heads/"+branch.Name, branch.Name)
+				tip, _, err := d.Offices[office].Endpoint.FindTip(d.StandingUser, "refs/heads/"+branch.Name, branch.Name)
 				if err == nil && tip != branch.Tip {
-					return fmt.Errorf("replica %s has %s at %s; expected %s", replicas[index].Name, branch.Name, tip, branch.Tip)
+					return fmt.Errorf("replica %s has %s at %s; expected %s", d.Offices[office].Name, branch.Name, tip, branch.Tip)
 				}
 				return err
 			})

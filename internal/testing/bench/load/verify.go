@@ -20,11 +20,10 @@ const verifyConcurrency = 400
 // and every replica must be running; one that is still catching up is awaited.
 func (d *Driver) VerifyReplicas(ctx context.Context) (record.Violations, error) {
 	editedFiles := slices.DeleteFunc(d.Record.ListFiles(), func(file *record.File) bool { return len(file.GetEdits()) == 0 })
-	replicas := d.listReplicas()
-	orphans := make([][]api.Lock, len(replicas))
-	err := RunConcurrently(ctx, len(replicas), len(replicas), func(ctx context.Context, index int) (err error) {
-		if orphans[index], err = d.verifyReplica(ctx, replicas[index], editedFiles); err != nil {
-			return fmt.Errorf("verify replica %s: %w", replicas[index].Name, err)
+	orphans := make([][]api.Lock, len(d.Offices))
+	err := RunConcurrently(ctx, len(d.Offices), len(d.Offices), func(ctx context.Context, office int) (err error) {
+		if orphans[office], err = d.verifyReplica(ctx, office, editedFiles); err != nil {
+			return fmt.Errorf("verify replica %s: %w", d.Offices[office].Name, err)
 		}
 		return nil
 	})
@@ -52,8 +51,8 @@ func readCurrent[T any](ctx context.Context, read func() (T, bool, error)) (valu
 	return value, err
 }
 
-func (d *Driver) verifyReplica(ctx context.Context, replica Office, editedFiles []*record.File) (orphans []api.Lock, err error) {
-	name, apiClient := replica.Name, d.newClientForURL(replica.URL, d.StandingUser)
+func (d *Driver) verifyReplica(ctx context.Context, office int, editedFiles []*record.File) (orphans []api.Lock, err error) {
+	name, apiClient := d.Offices[office].Name, d.NewClient(office, d.StandingUser)
 	scopes, err := readCurrent(ctx, func() (api.ScopeList, bool, error) { return apiClient.ListScopes(ctx) })
 	if err != nil {
 		return nil, err

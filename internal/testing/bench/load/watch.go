@@ -36,7 +36,7 @@ func (d *Driver) startWatchers(ctx context.Context, count int, random *rand.Rand
 	audit := &feedAudit{driver: d, logs: make([]record.Watcher, count), events: map[uint64]*record.Event{}}
 	config := watchers.Config{Users: d.Users, Prefixes: make([]string, count), Origin: d.Record.GetOrigin()}
 	for _, office := range d.Offices {
-		config.GitURLs = append(config.GitURLs, office.getReadEndpoint().GetGitURL())
+		config.GitURLs = append(config.GitURLs, office.Endpoint.GetGitURL())
 	}
 	for index := range count {
 		if index%wholeScopeDivisor != 0 {

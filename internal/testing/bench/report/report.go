@@ -27,8 +27,6 @@ type Setup struct {
 	ReplicaCount      int          `json:"replicas"`
 	// CoresPerReplica is 0 if the processes share all cores.
 	CoresPerReplica int `json:"cores_per_replica"`
-	// SecondProcess is set if each office has two replicas, which share CoresPerReplica.
-	SecondProcess string `json:"second_process,omitempty"`
 	// Links is the emulated round-trip times.
 	Links    string `json:"links"`
 	Hardware string `json:"hardware"`
@@ -139,9 +137,6 @@ func (r *Report) WriteText(output io.Writer) error {
 	cores := "shared cores"
 	if setup.CoresPerReplica > 0 {
 		cores = fmt.Sprintf("%d cores each", setup.CoresPerReplica)
-	}
-	if setup.SecondProcess != "" {
-		cores += " (per office of two, with the second process " + setup.SecondProcess + ")"
 	}
 	fmt.Fprintf(table, "%d replicas, %s, links %s; %s\n\n", setup.ReplicaCount, cores, setup.Links, setup.Hardware)
 	for _, run := range r.Runs {

@@ -137,7 +137,6 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 	}
 	run.Leader, run.Timelines, run.LinkLateness = s.Offices[leader].Name, timelines, lateness
 	run.AllocationRates = allocationRates
-	run.Processes = append(run.Processes, s.SumOfficeUsage(run.Processes)...)
 	if s.options.RecordsStages {
 		if run.Stages, err = s.summarizeStages(&recording, run.Result); err != nil {
 			return nil, err

@@ -32,8 +32,7 @@ type LocalOptions struct {
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
 	// MemoryLimit is each replica's memory_limit, or 0 for the default.
-	MemoryLimit   config.ByteSize
-	SecondProcess SecondProcessOptions
+	MemoryLimit config.ByteSize
 }
 
 func (o LocalOptions) getReplicaCount() int { return o.VoterCount + o.CacheCount + o.ReaderCount }
@@ -102,17 +101,16 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 		return nil, err
 	}
 	var linkErr error
-	if cluster.cores, err = machine.DivideCores(options.getOfficeCount(), options.CoreCount); err != nil {
+	if cluster.cores, err = machine.DivideCores(options.getReplicaCount(), options.CoreCount); err != nil {
 		return nil, err
 	}
 	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
 		CacheCount: options.CacheCount, MayBeOtherRelease: options.getReplicaCount() == options.VoterCount,
-		WrapCommand: func(index int, command []string) []string { return options.wrapCommand(cluster.cores, index, command) },
+		WrapCommand: func(index int, command []string) []string { return cluster.cores[index].WrapCommand(command...) },
 		EditConfig: func(settings *config.Config) {
 			settings.MemoryLimit = cmp.Or(options.MemoryLimit, settings.MemoryLimit)
-			options.SecondProcess.divideMemoryLimit(settings)
-			linkErr = errors.Join(linkErr, cluster.routeLinks(options, settings, roundTrips))
+			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
 		},
 	})
 	return cluster, errors.Join(err, linkErr)
@@ -120,7 +118,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 
 func parseLinks(options LocalOptions) ([]devcluster.RoundTrip, error) {
 	roundTrips, err := devcluster.ParseRoundTrips(options.Links)
-	lastName := string(rune('a' + options.getOfficeCount() - 1))
+	lastName := string(rune('a' + options.getReplicaCount() - 1))
 	for _, link := range roundTrips {
 		if len(link.First) != 1 || len(link.Second) != 1 || min(link.First, link.Second) < "a" || max(link.First, link.Second) > lastName {
 			return nil, fmt.Errorf("the link %s-%s names a replica outside a to %s; choose other round-trip times", link.First, link.Second, lastName)
@@ -130,19 +128,16 @@ func parseLinks(options LocalOptions) ([]devcluster.RoundTrip, error) {
 }
 
 // routeLinks makes one replica reach its peers through the relay, where roundTrips has a link to them.
-func (c *LocalCluster) routeLinks(options LocalOptions, settings *config.Config, roundTrips []devcluster.RoundTrip) (err error) {
+func (c *LocalCluster) routeLinks(settings *config.Config, roundTrips []devcluster.RoundTrip) (err error) {
 	addresses := settings.Peer.AddressOverrides
 	for _, link := range roundTrips {
-		for from, to := range map[string]string{link.First: link.Second, link.Second: link.First} {
-			if !slices.Contains(options.listOfficeReplicas(from), settings.Name) {
-				continue
-			}
-			for _, peer := range options.listOfficeReplicas(to) {
-				route := relay.Route{From: from, To: to, Target: addresses[peer], RoundTrip: link.Duration}
-				if addresses[peer], err = c.Relay.Listen(route); err != nil {
-					return err
-				}
-			}
+		peer, isEnd := map[string]string{link.First: link.Second, link.Second: link.First}[settings.Name]
+		if !isEnd {
+			continue
+		}
+		route := relay.Route{From: settings.Name, To: peer, Target: addresses[peer], RoundTrip: link.Duration}
+		if addresses[peer], err = c.Relay.Listen(route); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -150,7 +145,7 @@ func (c *LocalCluster) routeLinks(options LocalOptions, settings *config.Config,
 
 // confineDriver moves this process and the links off the replicas' cores.
 func (c *LocalCluster) confineDriver(coreCount int) error {
-	if _, err := machine.AllocateCores(len(c.cores), coreCount, c.Relay.GetPID()); err != nil {
+	if _, err := machine.AllocateCores(len(c.Replicas), coreCount, c.Relay.GetPID()); err != nil {
 		return err
 	}
 	if !c.hasLinks || len(c.cores[0]) == 0 {
