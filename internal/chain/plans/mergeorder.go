@@ -44,6 +44,8 @@ type mergedFile struct {
 	ordered tracedCommit
 	// isConflict reports that they select none.
 	isConflict bool
+	// isInReplacedGroup is set by orderReplacedGroups.
+	isInReplacedGroup bool
 
 	// target is the version after the user's choices. buildPlan sets these fields.
 	target                chain.Snapshot
@@ -87,8 +89,8 @@ func (p *mergePlanner) orderFiles() error {
 		}
 	}
 	for _, step := range []func() error{
-		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
-		p.joinResolvedMoves,
+		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.orderReplacedGroups,
+		p.completeMoves, p.joinResolvedMoves,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -167,6 +169,39 @@ func (p *mergePlanner) addPendingFiles() error {
 		}
 		for _, key := range p.groups.takeNewMembers(file.key) {
 			p.keys.Add(key)
+		}
+	}
+	return nil
+}
+
+// orderReplacedGroups orders an asset and all its sidecars as a merge does, if a cherry-pick replaces a version of one
+// of them that differs from Base. Otherwise the files that the pick does not change would keep the rest of that version.
+func (p *mergePlanner) orderReplacedGroups() error {
+	if p.query.Kind != KindCherryPick {
+		return nil
+	}
+	var members []filekey.Key
+	for _, key := range p.keys.Values {
+		if file := p.files[key]; file.isChangedByOurs() && !file.ordered.at.HasSameContent(file.ours.at) {
+			members = append(members, filekey.ListGroupKeys(filekey.GetGroupKey(key))...)
+		}
+	}
+	for _, key := range members {
+		sides, err := p.ReadSnapshots([]oid.ID{p.query.Ours, p.query.Theirs}, key)
+		if err != nil {
+			return err
+		}
+		if sides[0].HasSameContent(sides[1]) {
+			continue
+		}
+		p.keys.Add(key)
+		if err := p.addPendingFiles(); err != nil {
+			return err
+		}
+		file := p.files[key]
+		file.isInReplacedGroup, file.isConflict = true, false
+		if err := p.orderFile(file); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -316,7 +351,7 @@ func (p *mergePlanner) canTakeExternalEdit(file *mergedFile) bool {
 
 // isSameVoid reports a retracted version that a cherry-pick finds in place and does not touch.
 func (p *mergePlanner) isSameVoid(file *mergedFile) bool {
-	return p.query.Kind == KindCherryPick && file.theirs.at.HasSameContent(file.base.at)
+	return p.query.Kind == KindCherryPick && !file.isInReplacedGroup && file.theirs.at.HasSameContent(file.base.at)
 }
 
 // isStale reports an unpushed change that lacks the head. Every delete has the same content,

@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -53,6 +54,7 @@ func (r *rescuer) rescueInPlace(
 	for path := range picked {
 		selected.Add(path)
 	}
+	addCorrectedGroupMembers(plan, selected)
 	paths := selected.ListPaths()
 	editedPaths, err := branches.ListEditsInConflicts(ctx, r.repo)
 	if err != nil {
@@ -133,6 +135,20 @@ func copyOperationHeads(ctx context.Context, repo *gitrepo.Repository, result *R
 	}
 	result.OriginalRevision = original.String()
 	return repo.GetCommitWriter().Create(ctx, commit.Tree, restoreplan.ConflictRescueSubject+"\n", head, original)
+}
+
+// addCorrectedGroupMembers adds to selected the assets and sidecars that plan replaces together with a selected file.
+// Git has left them unchanged if only HEAD has edited them.
+func addCorrectedGroupMembers(plan mergeplan.MergePlan, selected changeset.LocalFiles) {
+	isSelectedGroup := map[filekey.Key]bool{}
+	for key := range selected {
+		isSelectedGroup[filekey.GetGroupKey(key)] = true
+	}
+	for _, path := range plan.CorrectedPaths {
+		if isSelectedGroup[filekey.GetGroupKey(filekey.FromPath(path))] {
+			selected.Add(path)
+		}
+	}
 }
 
 // addMergedMoveHalves adds to selected the other ends of the moves that an unfinished
