@@ -531,3 +531,18 @@ and the oracle read only the reflog of `refs/stash`. It now counts that commit a
 
 **A wrong guess.** `git causal prune` does not read an autostash, so it seemed able to delete such an edit's LFS object. A test of rebases and merges in four worktrees passed without a change:
 `prune` deletes only objects that an accepted commit references.
+
+## Seed 9930090
+
+It reported `sidecar-separated` after a `restore` in step 77, and alike with the programs of `d6a1da86`. The product was wrong, but in step 64.
+
+A branch had a retracted edit of a texture and its sidecar. A cherry-pick of an edit of only the texture conflicted, and `rescue` took the picked texture and kept the retracted sidecar.
+The plan of a cherry-pick covered only the picked files, and `rescue` selected only the files that Git had changed.
+
+Now a plan that replaces the branch's own version of an asset or a sidecar orders that whole group by its chains, as a merge does (`orderReplacedGroups`).
+`rescue` saves and replaces every member that the plan corrects. The seed passes its 77 recorded steps.
+`TestRescueOfAConflictReplacesARetractedAssetWithItsSidecar` has a conflict in the asset, and one in the sidecar.
+
+**A wrong guess.** `restore` seemed to choose the wrong sidecar. It only put back the pair that the rescue had left.
+
+**Open.** The oracle skips the working tree during a Git operation, and afterwards accepts a separation that its inputs have. So it missed step 64, and a six-step script of the case passes with the faulty programs.
