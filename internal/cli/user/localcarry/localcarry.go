@@ -25,6 +25,8 @@ type LocalCarries struct {
 	Changes changeset.LocalFiles
 	// IsHeld has the files that this working copy has locked in the branch's scope.
 	IsHeld map[filekey.Key]bool
+	// IsMoved is the result of FindMovedDeletes. ReadCarries leaves it empty.
+	IsMoved map[filekey.Key]bool
 }
 
 // ReadLocalCarries returns those of the current branch, with all of its local changes.
@@ -33,7 +35,10 @@ func ReadLocalCarries(ctx context.Context, repo *gitrepo.Repository, server *con
 	if err != nil {
 		return local, err
 	}
-	local.Changes, err = changeset.ScanChanges(ctx, repo)
+	if local.Changes, err = changeset.ScanChanges(ctx, repo); err != nil {
+		return local, err
+	}
+	local.IsMoved, err = local.FindMovedDeletes(ctx, repo, repo.SharedBase, true)
 	return local, err
 }
 
@@ -71,8 +76,10 @@ func (l LocalCarries) HasEdit(key filekey.Key) bool {
 	return l.IsEdited[key] || l.Changes[key].Change == changeset.ChangeUncommitted
 }
 
-// IsInUse reports whether the user holds or has changed the carried file key.
-func (l LocalCarries) IsInUse(key filekey.Key) bool { return l.IsHeld[key] || l.HasEdit(key) }
+// IsInUse reports whether the user holds, has changed or has moved the carried file key.
+func (l LocalCarries) IsInUse(key filekey.Key) bool {
+	return l.IsHeld[key] || l.HasEdit(key) || l.IsMoved[key]
+}
 
 // IsOnlyCarried reports a file whose only local change is its carry.
 func (l LocalCarries) IsOnlyCarried(key filekey.Key) bool {

@@ -176,8 +176,13 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	if err := refuseDiscardingMerges(ctx, l.repo, l.server, job, branch.Scope); err != nil {
 		return err
 	}
+	isMoved, err := local.FindMovedDeletes(ctx, l.repo, l.repo.SharedBase, true)
+	if err != nil {
+		return err
+	}
 	// The new carry takes the unedited files again, as far as they are still needed.
-	isKept := local.FindNeeded(local.HasEdit)
+	isPlanned := plan.FindKeys()
+	isKept := local.FindNeeded(func(key filekey.Key) bool { return local.HasEdit(key) || (isMoved[key] && !isPlanned[key]) })
 	ownCommits, err := local.RemoveSeparable(ctx, isKept, privatebranch.NewCarryResolver(ctx, l.repo, l.server, local, oid.Zero))
 	if err != nil {
 		return err

@@ -118,8 +118,16 @@ func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	if err != nil {
 		return err
 	}
+	base := local.Parent
+	if isCurrent {
+		base = m.repo.SharedBase
+	}
+	if local.IsMoved, err = local.FindMovedDeletes(ctx, m.repo, base, isCurrent); err != nil {
+		return err
+	}
 	for _, key := range retracted {
 		delete(local.IsHeld, key)
+		delete(local.IsMoved, key)
 	}
 	isKept := local.FindNeeded(local.IsInUse)
 	remaining, err := local.RemoveSeparable(ctx, isKept, NewCarryResolver(ctx, m.repo, m.server, local, oid.Zero))

@@ -13,6 +13,13 @@ import (
 // ListNetMoves returns the moves that one commit on base would have, if it had the files of tip with the working
 // versions of uncommittedPaths.
 func ListNetMoves(ctx context.Context, repo *gitrepo.Repository, base, tip oid.ID, uncommittedPaths []string) (Moves, error) {
+	return ListNetMovesFrom(ctx, repo, base, nil, tip, uncommittedPaths)
+}
+
+// ListNetMovesFrom is ListNetMoves, but a change of a path in oldVersions starts from that version, not from that of base.
+func ListNetMovesFrom(
+	ctx context.Context, repo *gitrepo.Repository, base oid.ID, oldVersions map[string]trees.File, tip oid.ID, uncommittedPaths []string,
+) (Moves, error) {
 	differences, err := repo.Trees.Diff(base, tip)
 	if err != nil {
 		return nil, err
@@ -34,6 +41,11 @@ func ListNetMoves(ctx context.Context, repo *gitrepo.Repository, base, tip oid.I
 			return nil, err
 		}
 		differences, pathsOnDisk[file.ID] = append(differences, trees.Difference{Old: old, New: file}), file.Path
+	}
+	for index, difference := range differences {
+		if old, isReplaced := oldVersions[difference.New.Path]; isReplaced {
+			differences[index].Old = old
+		}
 	}
 	return detectMoves(ctx, repo, differences, pathsOnDisk)
 }

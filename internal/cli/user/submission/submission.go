@@ -28,7 +28,6 @@ import (
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
-	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -84,14 +83,13 @@ func PlanSubmission(ctx context.Context, repo *gitrepo.Repository, server *conne
 		return result, err
 	}
 	isNamed := pathspec.NewMatcher(selectors).Match
-	moved, err := listMovedDeletes(ctx, repo, local)
+	isMoved, err := local.FindMovedDeletes(ctx, repo, repo.BaseRevision, false)
 	if err != nil {
 		return result, err
 	}
-	isMoved := pathspec.MatchFiles(moved)
 	isSubmitted := func(key filekey.Key) bool {
 		isSelected := isNamed(local.Files[key].Path) || (len(selectors) == 0 && local.IsHeld[key])
-		return local.IsEdited[key] || isMoved(string(key)) || (options.Land && isSelected)
+		return local.IsEdited[key] || isMoved[key] || (options.Land && isSelected)
 	}
 	result.IsPublished = local.FindNeeded(isSubmitted)
 	result.Commit, err = local.Remove(ctx, result.IsPublished, privatebranch.NewCarryResolver(ctx, repo, server, local, oid.Zero))
@@ -145,21 +143,6 @@ func findRepeatedDeletes(repo *gitrepo.Repository, submitted Submission) (map[fi
 		}
 	}
 	return isRepeated, nil
-}
-
-// listMovedDeletes returns the files that evidence connects to the user's own changes, if a carry has deleted any.
-// A user who restores such a file and moves it leaves no edit at its old path.
-func listMovedDeletes(ctx context.Context, repo *gitrepo.Repository, local localcarry.LocalCarries) ([]string, error) {
-	isDeleted := func(key filekey.Key) bool { return local.Files[key].IsAbsent() && !local.IsEdited[key] }
-	if len(local.ListFiles(isDeleted)) == 0 {
-		return nil, nil
-	}
-	differences, err := repo.Trees.Diff(repo.BaseRevision, local.Tip)
-	if err != nil {
-		return nil, err
-	}
-	moves, err := snapshot.ListMoves(ctx, repo, differences)
-	return moves.ListConnected(func(path string) bool { return local.Files[filekey.FromPath(path)].Path == "" }), err
 }
 
 // IsOmitted reports a carried file that the submit does not publish.

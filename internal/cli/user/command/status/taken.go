@@ -51,7 +51,11 @@ func (i *inspector) listTakenFiles(ctx context.Context, status Result, changes [
 	}
 	local.Changes = changeset.LocalFiles{}
 	local.Changes.AddChanges(changes)
-	isPublished := local.FindNeeded(local.HasEdit)
+	isMoved, err := local.FindMovedDeletes(ctx, i.repo, i.repo.SharedBase, true)
+	if err != nil {
+		return nil, err
+	}
+	isPublished := local.FindNeeded(func(key filekey.Key) bool { return local.HasEdit(key) || isMoved[key] })
 	filter, err := pathspec.ParseFilter(i.repo, arguments)
 	taken := []filestate.TakenFile{}
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {

@@ -124,6 +124,9 @@ func (s *submitter) readLocalWork(ctx context.Context, branch api.Branch, locks 
 	case err != nil:
 		return local, err
 	case len(local.Files) > 0:
+		if local.IsMoved, err = local.FindMovedDeletes(ctx, s.repo, s.repo.SharedBase, true); err != nil {
+			return local, err
+		}
 		return local, local.Changes.AddUncommitted(ctx, s.repo)
 	}
 	return local, lockset.AddLockedChanges(ctx, s.repo, local.Changes, locks)
