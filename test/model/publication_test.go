@@ -59,7 +59,7 @@ func (c *publicationChecker) checkTransition(change transition) {
 		}
 	}
 	commands := strings.Split(command, " && ")
-	if match := landingPattern.FindStringSubmatch(commands[len(commands)-1]); match != nil && change.result.exitCode == 0 {
+	if match := landingPattern.FindStringSubmatch(commands[len(commands)-1]); match != nil {
 		c.removeMergedCarries(change, change.getMergeSource(match[2]))
 	}
 	if c.isFullyPushed(actor) {
@@ -70,7 +70,8 @@ func (c *publicationChecker) checkTransition(change transition) {
 }
 
 // removeMergedCarries stops counting as carried the versions that the user's merge of sourceTip brings by itself:
-// sourceTip has them, and either no merge base does or a merged commit has made them.
+// sourceTip has them, and either no merge base does or a merged commit has made them. If the command failed, that
+// applies only to a version that it has removed from HEAD and left in the working tree, as a conflicting squash does.
 func (c *publicationChecker) removeMergedCarries(change transition, sourceTip string) {
 	if sourceTip == "" {
 		return
@@ -80,6 +81,12 @@ func (c *publicationChecker) removeMergedCarries(change transition, sourceTip st
 	merged := observer.listAncestors(sourceTip).subtract(observer.listAncestors(change.oldState.head)).listSorted()
 	maps.DeleteFunc(c.carriedFiles[change.actor.commonDirectory], func(file carriedFile, _ bool) bool {
 		hasVersion := func(id string) bool { return observer.readCommit(id).files[file.path].digest == file.digest }
+		state := change.actor.state
+		isUncommitted := file.branch == state.branch && hasVersion(change.oldState.head) && !hasVersion(state.head) &&
+			state.files[file.path].digest == file.digest
+		if change.result.exitCode != 0 && !isUncommitted {
+			return false
+		}
 		makesVersion := func(id string) bool {
 			return hasVersion(id) && !slices.ContainsFunc(observer.readCommit(id).parents, hasVersion)
 		}
