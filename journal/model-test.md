@@ -546,3 +546,27 @@ Now a plan that replaces the branch's own version of an asset or a sidecar order
 **A wrong guess.** `restore` seemed to choose the wrong sidecar. It only put back the pair that the rescue had left.
 
 **Open.** The oracle skips the working tree during a Git operation, and afterwards accepts a separation that its inputs have. So it missed step 64, and a six-step script of the case passes with the faulty programs.
+
+## Seeds 9930104 and 9930144
+
+Both failed with 120 steps, and fail alike with the programs of `d6a1da86`. The reduced cases were written by hand, and fail without their change. Both scripts now pass to their end.
+
+| Seed | What happened | Test |
+|---|---|---|
+| 9930104 (`copied-unasked`) | A fault of the product. A user carried a delete, and restored that asset to another path. `unlock` dropped the delete as unedited, so both paths had the asset. No edit was lost | `TestCarriedDeleteStaysWhileItsAssetIsAtAnotherPath` |
+| 9930144 (`published-unasked`) | An error of the oracle. `merge --squash` removed a carry of its source from `HEAD`, brought that version itself, and stopped at a conflict. The submit that finished the squash published it | `squash-that-stops-at-a-conflict-brings-a-carry` |
+
+**The carried delete.** A submit already published such a delete if the evidence of a move connected it to a committed file that no carry has. `unlock`, `merge`, a sync and the submit of other files
+did not apply that rule, and dropped it. All now call `FindMovedDeletes`, as does `status`. It also reads uncommitted changes, and counts the user's edit of a carried file as a destination.
+That edit is compared with the carried version, so an equal file name alone does not join two carried files.
+
+| Option | Why not |
+|---|---|
+| Let `restore --to` record that the destination needs the delete | It misses a user who writes the file by hand or with `git restore` |
+| Refuse the `unlock` | Locks are also released by force and by stock Git LFS, and the next command drops the carry |
+
+A destination that was edited until no evidence is left is a copy, as it is for the server, and the delete is dropped. A clone with an unedited carried delete now scans
+its working tree once more in these commands. That cost was not measured.
+
+**The squash.** The oracle stopped counting a version as carried only after a merge that exited with 0. After a failed one it now does so too, but only for a version that the source brings by itself,
+that `HEAD` had before the command and lacks after it, and that the working tree still has. A refused merge, and a conflicting one that leaves the carry in `HEAD`, change nothing.
