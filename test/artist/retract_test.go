@@ -242,3 +242,15 @@ func TestAnAssetOnTheTrunkCanBeFixedWhileAnotherBranchHasItsHead(t *testing.T) {
 	s.expectPushed("props", harbor, "unfinished")
 	s.expectLiveAuthors(docks, "alice")
 }
+
+func TestAdvisedPushRestoresADeletedBranchFromAPartialClone(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.startBranch("alice", "props", "main"), s.joinWithClone("bob", "a")
+	alice.pushLockedEdits("first", harbor)
+	tip := alice.pushLockedEdits("second", harbor)
+
+	notice := bob.RunGit("push", "origin", ":refs/heads/props")
+	bob.Run("sh", "-c", listCures(notice)[1])
+
+	require.Contains(t, alice.RunGit("ls-remote", "origin", "refs/heads/restored/*"), tip)
+}

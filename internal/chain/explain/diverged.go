@@ -32,10 +32,10 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 			"git switch %[5]s && git merge-base --is-ancestor %.12[6]s HEAD && git rebase --onto %[4]s/%[5]s %.12[6]s"
 	case diverged.IsRewritten, diverged.IsBranchAbsent && diverged.BaseRevision != "":
 		advice = "To keep them, push them to a new branch, which dismisses this:  " +
-			"git fetch %[4]s %[3]s && git push --atomic %[8]s%[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
+			"git fetch %[4]s %[3]s && " + PushStoredCommitsCommand + " --atomic %[8]s%[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
 			"Or discard them with git push %[4]s :%[3]s"
 	case diverged.IsBranchAbsent:
-		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && git push %[8]s%[4]s %.12[6]s:refs/heads/%[5]s\n" +
+		advice = "The branch does not exist. Create it:  git fetch %[4]s %[3]s && " + PushStoredCommitsCommand + " %[8]s%[4]s %.12[6]s:refs/heads/%[5]s\n" +
 			"If that is refused, follow the refusal. Once the branch has the commits, dismiss this:  git push %[4]s :%[3]s"
 	case strings.HasSuffix(diverged.Cause, bothSidesCauseSuffix):
 		advice = "If the branch has the newer version of this whole push, discard it:  git push %[4]s :%[3]s\n" +

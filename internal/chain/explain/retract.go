@@ -113,6 +113,11 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 // CanNameAll reports whether a printed command lists all of paths.
 func CanNameAll(paths []string) bool { return len(paths) <= maxNamedItems }
 
+// PushStoredCommitsCommand starts an advised push of only such commits as the server has, with their LFS objects.
+// It skips the pre-push hook of Git LFS, which reads the blobs of every commit that no remote-tracking
+// ref has, and fails at one that a partial clone has not downloaded.
+const PushStoredCommitsCommand = "git push --no-verify"
+
 // DescribeOrphanedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
 func DescribeOrphanedEdits(branch chain.BranchPlan, edits retraction.OrphanedEdits, isWholeBranch bool) string {
 	command, selection := RetractCommand{Branch: edits.Branch}, "them"
@@ -132,7 +137,7 @@ func DescribeOrphanedEdits(branch chain.BranchPlan, edits retraction.OrphanedEdi
 		"  " + FormatList(edits.Paths),
 		fmt.Sprintf("If they are abandoned, their author or an admin voids %s:  %s",
 			selection, BuildRetractCommand(command)),
-		fmt.Sprintf("If they are not, put them on a branch:  git fetch origin %s && git push -o %s origin %s",
-			branch.OldTip, shellescape.Quote("scope="+branch.Scope), refspec),
+		fmt.Sprintf("If they are not, put them on a branch:  git fetch origin %s && %s -o %s origin %s",
+			branch.OldTip, PushStoredCommitsCommand, shellescape.Quote("scope="+branch.Scope), refspec),
 	}, "\n")
 }

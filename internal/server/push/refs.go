@@ -22,7 +22,7 @@ func (p *Attempt) CheckRefNames(commands []gitproto.Command) error {
 			advice := "Use another name."
 			if !command.Old.IsZero() {
 				advice = "Rename it, and push again, to the new name if you meant this ref:  git fetch origin " + explain.QuotePaths(command.Ref) +
-					" && git push origin " + explain.QuotePaths(command.Old.String()+":"+formatUnambiguousRef(command.Ref)) +
+					" && " + explain.PushStoredCommitsCommand + " origin " + explain.QuotePaths(command.Old.String()+":"+formatUnambiguousRef(command.Ref)) +
 					" && git push origin " + explain.QuotePaths(":"+command.Ref)
 			}
 			return api.Refusef(api.CodeInvalid, "Git takes %s for the ref whose full name it ends with.\n%s", command.Ref, advice)

@@ -33,7 +33,7 @@ func TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted(t *testing.T) {
 	require.NoError(t, err)
 	_, err = replica.PushCommit(t.Context(), "alice", existing, replica.BuildCommit(base, repotest.ContentsByPath{"a.txt": "b"}))
 	const renamed = "refs/renamed/for/main"
-	require.ErrorContains(t, err, "git push origin "+base.String()+":"+renamed+" && git push origin :"+existing)
+	require.ErrorContains(t, err, "git push --no-verify origin "+base.String()+":"+renamed+" && git push origin :"+existing)
 	_, err = replica.PushCommit(t.Context(), "alice", renamed, base)
 	require.NoError(t, err)
 	_, err = replica.Receiver.Push(t.Context(), repotest.NewRequest("alice"), push.Input{Commands: []gitproto.Command{{Ref: existing, Old: base}}})
