@@ -64,6 +64,6 @@ type CarriedFile struct {
 	IsUnlanded bool `json:"is_unlanded"`
 	// IsBranchDeleted reports an unlanded link whose branch no longer exists, and whose content the revision lacks.
 	IsBranchDeleted bool `json:"is_branch_deleted"`
-	// HasBranch reports that the link's branch exists in this scope and has a tip, whether or not the link has landed.
+	// HasBranch reports that the link's branch exists in this scope and is at the link or a later one, whether or not it has landed.
 	HasBranch bool `json:"has_branch,omitempty"`
 }

@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -334,4 +335,26 @@ func TestSyncOfASquashedRevertNeedsNoChoice(t *testing.T) {
 	s.bob.edit(harbor, "harbor v2")
 
 	s.expectChangedPaths(s.mainTip, harbor)
+}
+
+func TestAdvisedMergeBringsAReferencedScriptOfABranchWhoseNameIsReused(t *testing.T) {
+	const script = "Scripts/Flicker.cs"
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", harbor)
+	alice.submitFiles(map[string]string{
+		harbor: "guid: " + scriptGUID, script: "class Flicker {}", script + ".meta": formatMeta(scriptGUID, ""),
+	})
+	alice.RunGit("push", "origin", ":props")
+	alice.RunGit("push", "origin", "main:refs/heads/props")
+
+	cures := listCures(bob.runCausal("lock", "--take", harbor))
+	mergeIndex := slices.IndexFunc(cures, func(cure string) bool { return strings.HasPrefix(cure, "git causal merge ") })
+	require.NotEqual(t, -1, mergeIndex, cures)
+	bob.Run("sh", "-c", cures[mergeIndex])
+	bob.runCausal("submit")
+
+	alice.RunGit("fetch", "origin")
+	require.Contains(t, alice.RunGit("show", "origin/main:"+script), "class Flicker {}")
 }

@@ -117,12 +117,22 @@ func renderCarriedFile(origin *locks.WorkingCopy, file plans.CarriedFile, reques
 	}
 	err = linkreport.MarkUnlanded(origin.Session, origin.Rules, file.File, rendered)
 	branch, _ := origin.Keys.Branch(state.BranchPrefix + link.Branch).Get(origin.Reader)
-	ref, _ := origin.Keys.Ref(state.BranchPrefix + link.Branch).Get(origin.Reader)
 	isUnlanded := rendered.IsUnlanded
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
 		Group: file.Group, ReplacesUnknown: file.ReplacesUnknown,
 		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && !file.KeepsContent && branch.Scope != origin.Scope,
-		HasBranch: branch.Scope == origin.Scope && !ref.Tip.IsZero(),
+		HasBranch: branch.Scope == origin.Scope && hasLinkAtBranchTip(origin, file),
 	}, err
+}
+
+// hasLinkAtBranchTip reports whether the branch that the link of file names is at that link or a later one.
+// It may not be after a forced push, or if its name was reused. An unreadable tip cannot be merged, and gives false.
+func hasLinkAtBranchTip(origin *locks.WorkingCopy, file plans.CarriedFile) bool {
+	ref, _ := origin.Keys.Ref(state.BranchPrefix + file.Link.Branch).Get(origin.Reader)
+	if ref.Tip.IsZero() {
+		return false
+	}
+	position, err := origin.Rules.GetPosition(file.File, ref.Tip)
+	return err == nil && position >= file.Link.Index
 }
