@@ -504,7 +504,7 @@ The scripts were written by hand from the logs. Both seeds now pass all 120 step
 
 **The merge.** `git causal merge` now takes a full commit id. It treats that source like another scope's, so it makes a merge commit, and it refuses `--squash`.
 Three cures of a sync name a merge. They also named the link's branch if the link had landed and its branch was deleted, which is the usual end of a branch.
-The carry plan now says whether the branch exists, and they name the revision otherwise. A branch that was created again under the same name still counts as the link's.
+The carry plan now says whether the branch has the link, and they name the revision otherwise.
 The model now reads a commit id as the source of a chosen merge. Rejected without being built: `git restore --source`, which overwrites the branch's own edits of the script,
 and a push of the revision to a new branch, which leaves that branch behind.
 
@@ -512,8 +512,17 @@ and a push of the revision to a new branch, which leaves that branch behind.
 that names the other. Without that move a sync could take one half of the revert, and lose the asset. So the product is unchanged, and asks. The oracle allows only that question,
 only about that path, and only if a link that the working copy lacks has such a revision. It reads that from the commits, and not from the server's moves.
 
-**Open.** In step 105 of seed 9930029, the push that a branch's deletion advises for its orphaned edits failed in a partial clone. The output was "missing object",
-as for `git lfs push --all` in [exact-resend.md](exact-resend.md). No rule reports it, and it was not reduced.
+**A reused branch name.** At first the plan said only whether the branch exists. If it was created again from the trunk, the advised merge succeeded without the script.
+Now the branch's tip must be at the link or a later one (`TestAdvisedMergeBringsAReferencedScriptOfABranchWhoseNameIsReused`). Ancestry was rejected without being built: for a rebased branch
+it could name the commit from before the rebase. So, by reading the code, a branch of the same name that has carried the asset without its script is still named. A merge of the link's revision brings the script.
+
+**The restoring push.** In step 105 of seed 9930029, the push that a branch's deletion advises for its orphaned edits failed in a partial clone with "missing object". No rule reports that.
+Two pushed edits of an asset and the branch's deletion reproduce it (`TestAdvisedPushRestoresADeletedBranchFromAPartialClone`). The cause is that of [an earlier bug](bugs/discard-advice-in-partial-clone.md):
+the pre-push hook of Git LFS 3.3 reads the blobs of every commit that no remote-tracking ref has. Advice that pushes only commits fetched from the server now has `--no-verify`: this one,
+the two that put a diverged push on a new branch, and the rename of an ambiguous ref. Only the first was run in a partial clone. Step 105 now succeeds.
+
+Advice that merges or rebases before its push keeps the hook, because the clone's own commits may need an upload. With four edits in the merged commits, that push failed twice, each time at another blob.
+It succeeded after `git log -m --stat HEAD --not --remotes`, which [Troubleshooting](../docs/troubleshooting.md#what-stock-git-does) now gives.
 
 ## Seed 9930122
 
