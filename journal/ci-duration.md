@@ -33,3 +33,8 @@ The list of jobs is unchanged. `test/e2e`, `test/faults` and the storage package
 
 On 32 otherwise quiet cores, the parallel phase of 54870e03 ended after 1,325 s, including 113 s of set-up. The exclusive jobs of b284bf95 took 850 s, beside a fault recording.
 That is about 35 minutes, against the aim of 20. Both runs of `test/artist` end after 13 minutes, and `test/faults` with `-race` takes 9.
+
+A whole run of 460a1ea7 in a clean clone, with an empty build cache and other tests beside it, passed in 1,997 s. The four exclusive jobs took 536 s of that.
+
+**A lost run.** One whole run was started from a worktree that was deleted a moment later, so it never began, and nobody read its log for 20 minutes.
+That commit then failed CI on [one race in the simulation](flaky-tests.md).

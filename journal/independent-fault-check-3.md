@@ -50,8 +50,10 @@ Everything ran at normal priority on 10 of 32 shared cores, which were 59 to 78%
 | 9 | 194ec48e | 60 to 120 | 249 | 114,008 | 22 | Failed: findings 2 and 3 |
 | 10, upgrade | 194ec48e | 50 to 130 | 274 | 129,341 | 24 | Failed: finding 5 |
 | 11, with the seed of 9 | f8cb495e | 60 to 140 | 249 | 116,105 | 22 | Passed with a limit of 11 s. With 10 s, 54 requests fail it: finding 3 |
+| 12, upgrade | f87da5f9 | 30 to 61 | 269 | 131,134 | 24 | Passed, with the limit of 10 s |
+| 13 | 5f9874c8 | 13 to 46 | 232 | 115,809 | 22 | Passed |
 
-No upgrade run passed as first checked, and none followed the fix of finding 2. Two earlier attempts recorded nothing, because of errors in the scripts. A full run tests about 180 rules, and fails if any of 172 named ones has no case.
+Runs from 12 on follow the fixes of findings 1, 2, 3 and 5, and use the checker as its reviewer narrowed it. Two earlier attempts recorded nothing, because of errors in the scripts. A full run tests about 180 rules, and fails if any of 172 named ones has no case.
 
 No run had a second holder, a lost edit or save, a lost or reordered event, a write after a revocation, a purged byte on a disk, or wrong bytes. Every release reached its watchers within 5 s,
 except at a paused replica, where it took up to 7.1 s. With a marker that no successor copies, the second check's six files with purged bytes did not recur. One cut link to a healthy cache failed no request.

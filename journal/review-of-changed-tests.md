@@ -38,3 +38,13 @@ No way to lose an edit was found. The check for redirectors was only read; the t
   Before, both stayed. The rescue branch has the file, and the output advises the merge again. Keeping such a carry could put it into the squash and publish it, so this stays.
 - **An edited carry.** A rescue that squashes the whole branch also set aside a committed edit of a carried file, as it did before the fix. An uncommitted edit stays, and lands.
 - **The fallback of `removeCarriedFiles`** still has no test, because no history was found that reaches it. With its condition forced, `TestRescueThatSquashesTheBranchKeepsACarryUnpublished` passes.
+
+## Later changes of the oracle
+
+Someone other than their authors read these diffs, without replaying the seeds.
+
+| Commit | Verdict |
+|---|---|
+| ddc8a8e0 | As strict: an autostash counts only while its rebase runs, and a self-check deletes one |
+| 994955d0 | Narrow: only a version that the failed squash itself brought stops counting as carried |
+| 8384733d | Weaker by one case: it accepts the `--take` question that a falsely recorded move causes. `docs/moves.md` states that limit |
