@@ -579,3 +579,26 @@ its working tree once more in these commands. That cost was not measured.
 
 **The squash.** The oracle stopped counting a version as carried only after a merge that exited with 0. After a failed one it now does so too, but only for a version that the source brings by itself,
 that `HEAD` had before the command and lacks after it, and that the working tree still has. A refused merge, and a conflicting one that leaves the carry in `HEAD`, change nothing.
+
+## Seed 9950037
+
+It reported `carried-unneeded` in step 102, and alike with the programs of `d6a1da86`. The product is wrong, and **it is not fixed**: see [Known issues](../docs/known-issues.md).
+
+A branch moved an asset from `a` to `x`, to `y` and back to `x`, and then created a new asset at `y`. A user on `main` cherry-picked that commit, which added only `y`.
+The push check refuses it, because the picked link follows the move in the chain of `y`. A `lock --sync` of an unrelated file replayed the commit and completed the move:
+`a` became a redirector, and the output named only the locked file. The working tree showed that; that the replay's resolver does it was read from `integrateCarry`, not traced.
+
+The open script `sync-completes-earlier-moves-of-a-picked-path` has the case in eight steps. These variants were written by hand:
+
+| Variant | Result |
+|---|---|
+| The picked commit also deletes `x`, as in the seed | The same violation, also with `d6a1da86` |
+| No move passed through `y` | Passes |
+| `rescue` before the lock | Passes |
+| A submit to `main` after the lock | Stops, and names the three paths. The printed `rescue` lets the other edit land, with no further violation |
+| A submit to a feature branch after the lock | Succeeds without a question, and does not name the move |
+
+**A wrong guess.** The oracle seemed too strict, because `isMoveCompleted` accepts a sync that completes a move whose destination an unpushed commit added.
+But there the user added the moved asset, and here another one, so that exemption was not widened.
+
+**Open.** The sync should keep the commit as it is, or stop and ask. That changes how a replay resolves its commits, which needs a run of many seeds.
