@@ -602,3 +602,26 @@ The open script `sync-completes-earlier-moves-of-a-picked-path` has the case in 
 But there the user added the moved asset, and here another one, so that exemption was not widened.
 
 **Open.** The sync should keep the commit as it is, or stop and ask. That changes how a replay resolves its commits, which needs a run of many seeds.
+
+## Seed 9950015
+
+It reported `forked` in step 75 with the programs of `5f9874c8`, and alike in two replays. The product is wrong, and is not fixed: see [Known issues](../docs/known-issues.md).
+
+| Step | What happened |
+|---|---|
+| 8 to 52 | Scope `default` moved `Art/c.bin` to `Set8/c.bin`, and `main` edited it there. Branch `lighting` deleted it, and that delete was retracted |
+| 57, 58 | Scope `release` edited `Art/c.bin` |
+| 73 | A stock merge of `release` into `lighting` had a modify/delete conflict, and the user kept `Art/c.bin`. The branch was behind, so the push failed |
+| 74 | `merge --squash` refused, and advised a `rescue` of 11 files, `Art/c.bin` among them. The user ran its narrower advice for another file. That rewrote the merge as a commit with one parent, which still added `Art/c.bin` |
+| 75 | The server accepted it as a create, which needs no lock outside a merge |
+
+**P2 holds.** The create was appended after the head of `Art/c.bin`, which the branch contained. The chain of `Set8/c.bin` and its lock were unchanged, and `release` keeps its edits.
+The fault is that `rescue` turns an edit that the client had reported as conflicting into a create, and does not name it.
+
+| Tried in a replay | Result |
+|---|---|
+| `Art/c.bin` added to the `rescue` of step 74 | It is set aside, and the 75 recorded steps pass |
+| After the push: `lock`, `git rm` and `submit` of `Art/c.bin` | The branch no longer has the second copy |
+
+**Open.** A possible rule is that a `rescue` which drops a merge's second parent also sets aside every conflicting file of that merge. It was not built, and the case has no reduced script or regression test.
+A later merge of `lighting` into `main` and older programs were not tried.
