@@ -116,14 +116,16 @@ func (w *world) isWrongGUIDAnswer(actor *workingCopy, option advice) bool {
 }
 
 // resolveRestoredSidecars returns the working tree after change. A restored sidecar that had several GUIDs
-// in its revision has only that of its asset there, if the restore wrote exactly that sidecar.
+// in its revision has only the GUID and settings of its asset there, if the restore wrote exactly that sidecar.
 func (o *oracle) resolveRestoredSidecars(change transition) snapshot {
 	files := maps.Clone(change.actor.state.files)
 	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
 		sourcePath, source := cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
 		sidecar, path := source[sourcePath+sidecarSuffix], match[1]+sidecarSuffix
 		if sidecar.hasSeveralGUIDs && files[path].digest == sidecar.digest {
-			files[path] = version{digest: sidecar.digest, guid: computeGUID(source[sourcePath].asset)}
+			owner := source[sourcePath]
+			settings := sidecar.settings.intersect(owner.listPairedEdits())
+			files[path] = version{digest: sidecar.digest, guid: computeGUID(owner.asset), settings: settings}
 		}
 	}
 	return files
