@@ -625,3 +625,23 @@ The fault is that `rescue` turns an edit that the client had reported as conflic
 
 **Open.** A possible rule is that a `rescue` which drops a merge's second parent also sets aside every conflicting file of that merge. It was not built, and the case has no reduced script or regression test.
 A later merge of `lighting` into `main` and older programs were not tried.
+
+## Seeds 9950012 and 9950013
+
+Both reported `sidecar-separated` after a `restore` from a rescue branch, and alike with the programs of `d6a1da86`. So neither comes from the changes to `rescue` for seed 9930090 and before it.
+The causes were found by printing the texture and its sidecar after each command. Neither has a reduced script.
+
+**9950012: the product is wrong, and it is not fixed.** See [Known issues](../docs/known-issues.md). A user had an unpushed edit of a texture and its sidecar, and ran `git merge` of a branch that had moved both.
+Git merged the sidecar into the new path, and left the edited texture at the old one, in a modify/delete conflict. The user committed both textures, and `rescue` saved that commit.
+`restore` of the old path found no sidecar beside that version. It wrote the texture to the new path and kept the current sidecar, which lacks the user's setting.
+`git restore --source REVISION -- NEW_PATH.meta` and a submit, run in the replay after step 85, published the sidecar with that setting.
+
+**Open.** `findSidecars` looks in an earlier commit only if the destination has no sidecar either, or the version's base is unknown. It should also do so here, which needs a run of many seeds.
+
+**9950013: an error of the oracle.** A user resolved an add/add conflict of two sidecars by keeping both GUIDs, committed it, rescued it, and restored it with `--overwrite`. The restore wrote exactly that sidecar.
+`resolveRestoredSidecars` accepts that, and replaces the sidecar with one that has only its asset's GUID. But it dropped the settings too, so any asset with an edit of both files counted as separated.
+It now keeps the settings that the sidecar has and that the asset's edits made. A missing setting is still a violation. The seed passes its 87 recorded steps.
+
+In that seed, `abort` kept the user's resolution of the sidecar as an uncommitted edit, because a texture's sidecar is unmergeable. Its advice then committed it. That was not changed.
+
+**A wrong guess.** Both seemed to repeat seed 9930090, where `rescue` had separated the pair. In both, the rescue left a matching pair.
