@@ -645,3 +645,18 @@ It now keeps the settings that the sidecar has and that the asset's edits made. 
 In that seed, `abort` kept the user's resolution of the sidecar as an uncommitted edit, because a texture's sidecar is unmergeable. Its advice then committed it. That was not changed.
 
 **A wrong guess.** Both seemed to repeat seed 9930090, where `rescue` had separated the pair. In both, the rescue left a matching pair.
+
+## The last 350 seeds
+
+Each has 120 steps. A seed ends at its first violation.
+
+| Seeds | Commit | Failed | Errors of the model | Faults of the product |
+|---|---|---|---|---|
+| 150 from 9920000 | dc7ac623 | 9 | 9920009, 9920085, 9920095, 9920122 | Fixed: 9920011, 9920023, 9920106, 9920110, 9920145 |
+| 150 from 9930000 | 6b959c0e | 6 | 9930122, 9930144 | Fixed: 9930029, 9930090, 9930104. Documented: 9930028 |
+| 50 from 9950000 | 5f9874c8 | 4 | 9950013 | Open: 9950012, 9950015, 9950037 |
+
+The rate did not fall with the fixes, so more such faults remain. Most need `rescue` or `restore` after a move, a retract or a stock merge.
+The 211 earlier seeds, with five failures, had suggested a lower rate.
+
+Also open: a refused `restore` once advised `git causal lock --take` with the same path twice.
