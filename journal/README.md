@@ -147,6 +147,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 ## Measuring and testing
 
 - [Baseline](baseline.md)
+- [The last measurements of 0.5.0](final-measurements.md)
 - [The benchmark's driver](benchmark.md)
 - [The workload `mixed`](mixed-workload.md)
 - [The workload `assets`](assets-workload.md)

@@ -113,3 +113,129 @@ The clone had 200,000 files and was in office c.
 | `status` | 1,517–2,121 | 267–327 | 500: met | 7 |
 | `submit` of the named file | 2,922–3,771 | 481–580 | 500: met in 1 of 6 | 9 |
 | `unlock` | 816–994 | 225–239 | 300: met | 4 |
+
+## Last figures of older releases
+
+These were not measured again for 0.5.0. *0.4.0-dev* is a build between 0.3.0 and 0.4.0.
+
+| Figure | Result | Target | Release |
+|---|---|---|---|
+| 24 MiB of new content durable on a majority, 0.1% loss, p50 in a; b; c (`causal-bench links`) | 0.53; 0.43; 0.58 s. A link's first transfer takes about 1 s | 1.5 s: met | 0.2.0 |
+| Bytes to each peer for an edit of a tenth of 256 MiB (`causal-bench asset-edit`) | 11%, in 1.7 s | 20%: met | 0.2.0 |
+| Submits/s to one trunk | 399, 412, 354 | 400: met in 1 of 3 | 0.4.0-dev |
+| One-file pushes/s on 300 branches; the cause of the spread is unknown | 693, 3,304, 1,935 | 1,000: met in 2 of 3 | 0.4.0-dev |
+| Upload and push 10,000 small files with stock clients, through proxies, s | 5.8, 7.4, 5.3 | 5: missed | 0.4.0-dev |
+| Lock 10,000 files under `crunch`, the faster of two in a; b; c, ms | 429–569; 451–664; 467–786 | 366; 366; 381: missed | 0.4.0-dev |
+| Release them, p50, ms | 696, 516, 504 | | 0.4.0-dev |
+| Slowest one-file submit beside a submit of 20,000 files, ms | 296, 223, 230 | 198; 198; 243: missed in a and b, and once in c | 0.4.0-dev |
+| State per new branch; new scope, one run, bytes | 260; 404 | 1,000: met | 0.4.0-dev |
+| Longest pause of the log for a request of 10,000; 50,000; 200,000 locks, ms | 5; 4; 22 | 10: met up to 50,000 | 0.2.0 |
+| From a restart after SIGKILL to a grant, slowest of three (`causal-bench restart`) | 1.4 s | 5 s: met | 0.4.0-dev |
+| Gap in grants when one link to the leader is cut, in the simulation | 0.84–0.97 s | 1 s: met | 0.2.0 |
+| Replay of 1,000 provisional pushes; another push meanwhile | 1.3 s; 0.36 s | 5 s; 1 s: met | 0.2.0 |
+| An empty replica with 1.4 GB of state and 690 MB of Git objects votes again; its peak anonymous memory | 56, 71 and 85 s, the last run void; 1,820 MiB | 90 s; 2 GB: met | 0.2.0 |
+| Bytes to each peer per grant under `crunch`, before repeats | 262–273 | 250: missed | 0.4.0-dev |
+
+The empty replica is `causal-bench catch-up --scale studio --cores 0 --watchers 18 --fetch-rate 1 --list-rate 0`, at 200 Mbit/s through proxies, on `tmpfs` of an overloaded machine.
+
+### Lossy, shared and idle links
+
+Release 0.2.0, one run each.
+
+```sh
+causal-bench crunch --scale studio --duration 15s --packet-links reno --loss 1
+```
+
+| Grant p99 under `crunch`, ms | Office a | Office b | Office c | Target in c |
+|---|---|---|---|---|
+| BBR, no loss | 79 | 81 | 96 | 88: missed |
+| Reno, no loss | 78 | 84 | 105 | 88: missed |
+| Reno, 0.1% loss | 80 | 90 | 104 | 88: missed |
+| BBR, 1% loss | 92 | 95 | 104 | 106: met in c, missed in a and b by 1 and 4 ms |
+| Reno, 1% loss | 79 | 82 | 94 | 106: met |
+| Reno, 1% loss in bursts of 5 | 78 | 90 | 99 | 106: met |
+
+Release 0.4.0-dev: `causal-bench links` at scale `small`, three runs each, with everything on one 8-core virtual machine. A shared link has 100 Mbit/s and one
+competing TCP flow in each direction. [Links between offices](../docs/links.md#what-users-see-on-a-slower-link) has more kinds of link.
+
+| Link | 24 MiB durable on a majority | Worst grant p99 without uploads | With uploads |
+|---|---|---|---|
+| Shared with Reno | 3.0–5.9 s | 175–217 ms | 331–420 ms |
+| Shared with BBR | 3.8–7.7 s | 241–343 ms | 629–760 ms |
+
+The target, that uploads add at most 15 ms to grants, is missed. An idle link carries 32 kbit/s in its busier direction.
+
+### On separate machines
+
+Three 8-core virtual machines on shared hosts, with the same delays, and the driver on a fourth (`--cluster`). Their traffic crosses a tunnel in user space,
+which uses their cores and adds a tail of its own. At an MTU of 1,500 it carries about 60 MB/s.
+
+Release 0.4.0-dev, with an MTU of 60,000 and 0.1% loss. Each row is one run, with 3 to 4% of the driver's CPU time stolen.
+
+| `mixed` on separate machines | Grant p50 in a; b; c, ms | Grant p99, ms | Submit p99 in c | Release visible, p99 |
+|---|---|---|---|---|
+| A tenth of the watchers, fetches and lists | 76; 78; 97 | 188; 235; 480 | 0.7 s | 1.4 s |
+| All of them, in a second repository | 92; 91; 182 | 487; 353; 1,282 | 1.3 s | 2.0 s |
+
+Release 0.2.0, with an MTU of 1,500: lock requests alone at the studio's rate, on a small repository, one run of 15 s each.
+
+| Grant p99 in the worst office, ms | No loss | 0.1% loss | 1% loss |
+|---|---|---|---|
+| BBR | 131 | 140 | 125 |
+| CUBIC | 119 | 122 | 144 |
+
+### Scaling
+
+Release 0.1.0, on links through TCP proxies, which hide congestion control and loss.
+
+#### Growth with the repository
+
+One replica and its driver share an 8-core machine, at 4,000 lock requests/s. Half come from any branch, and a fifth of the branches forked
+anywhere in history. Each pair differs in one flag and ran alternately on one machine, so compare only within a pair. Cells are medians.
+
+```sh
+causal-bench crunch --scale studio --replicas 1 --rtt none --cores 0 --files 250000 --branches 1200 --commits 20000 --directory-width 2000 \
+  --push-rate 0 --fetch-rate 0 --list-rate 0 --watchers 0 --standing-locks 5000 --warmup 15s --duration 15s
+```
+
+| Ten times the | Grant p50, ms | Grant p99, ms | CPU per request, µs | Live heap, MiB | p99 in the first 3 s, cold page cache, ms |
+|---|---|---|---|---|---|
+| Files | 1.1 → 1.3 | 4.5 → 9.2 | 594 → 687 | 276 → 439 | See below |
+| Branches | 1.9 → 1.8 | 8.7 → 9.2 | 725 → 715 | 278 → 289 | 89 → 69 |
+| Commits | 1.6 → 2.5 | 10.6 → 11.6 | 636 → 655 | 267 → 335 | 58 → 200 |
+| Directory width | 1.6 → 1.6 | 9.2 → 8.4 | 697 → 697 | 305 → 270 | 86 → 61 |
+
+Every pair's ranges of warm p99 and CPU overlap. With 2.5M files, three newly started replicas answer their first 3 s of 12,000 requests/s
+with a p99 of 36 to 70 ms, with a warm page cache. The last column is an upper bound, from a build whose start also searched every tree for attributes.
+
+#### Ten times the studio
+
+The `10x` repository (25M files, 120,000 branches, 1M commits, 500,000 standing locks) loads in 12 minutes. Its request rates are out of
+reach: 40,000 lock requests/s is more than twice what three replicas answer. One attempt at a quarter of those rates overloaded the driver
+first, so the sustainable share is unknown. At the studio's lock, push and watcher rates, three consecutive runs of 15 s gave:
+
+```sh
+causal-bench suite crunch crunch crunch --scale 10x --duration 15s --memory-limit 6GiB \
+  --lock-rate 4000 --push-rate 100 --watchers 1800 --fetch-rate 3 --list-rate 0.5
+```
+
+| | Office a | Office b | Office c |
+|---|---|---|---|
+| Grant p99, first run after a start | 139 ms | 155 ms | 171 ms |
+| Grant p99, second and third run | 80 ms | 82 ms | 100–102 ms |
+| One trip + 25 ms | 91 ms | 91 ms | 106 ms |
+
+Replicas used 3.5 to 4.7 cores and up to 5.4 GiB of anonymous memory.
+
+#### More replicas
+
+Each replica has its own one-core virtual machine: three voters, and the rest read replicas. Capacity is the highest step at which every run passed.
+
+| Replicas | Fetches/s listing 12,000 branches, p99 under 1 s | Watchers at 100 lock requests/s, p99 under 500 ms |
+|---|---|---|
+| 3 | 452 (one run) | 4,200 |
+| 6 | 900 | 7,200 |
+| 12 | 1,800 | 7,200 (one run) |
+
+Fetches are bound by each machine's network path, at 47 MB/s. With 12 replicas the leader's one core is the limit, because it replicates to
+eleven peers besides serving its share of the watchers. A larger leader was not measured.

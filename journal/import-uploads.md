@@ -52,3 +52,8 @@ that allows 8,000 a second, which this machine did not give. Only a format with 
 | Peak memory of the receiving replica; of another | 466 MiB; 294 MiB | 1,710 MiB; 751 MiB |
 
 The push's peak is above the soft limit, so 2 GiB is shown only for 1M versions. The 12.5M of the earlier measurement were not run.
+
+## On an idle machine
+
+`GOMEMLIMIT=1536MiB scripts/measure-import.py SOURCE 300000` at `d6a1da86`, with three replicas on one disk, in one run with 2% of the CPU time stolen.
+The uploads took 57.9 s, or **5,180 objects/s**, which meets the target. The push took 16.7 s. The replicas peaked at 1,323, 522 and 445 MiB, and the importer at 117.

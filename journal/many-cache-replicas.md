@@ -69,6 +69,24 @@ A run with 30 caches and no spacing had not drained after 5 minutes at a load of
 **The `10x` repository was not run.** A cache has all Git objects and the whole state: 3.6 GB of packs and up to 5.4 GiB of memory each, so 15 replicas need over 54 GB of disk and 80 GiB.
 That is the next limit of a small site, and no part of it is shared between replicas.
 
+## On an idle machine
+
+`194ec48e` on an otherwise idle 32-core virtual machine, one run each, all without a wrong answer:
+`crunch --scale studio --cores 0 --duration 15s --drain-timeout 40s --memory-limit 4GiB --cache-replicas 12`. `--rtt` gave each of the first 12 caches the delays of one office to the other offices' voters.
+The links were proxies, because with `--packet-links` the tenth replica, the first on 127.0.0.2, never became ready.
+
+| Caches; further flags | Requests/s | Grant p50/p99 at voters a; b; c, ms | At caches in a; b; c | Driver lateness p99 | Cores of a; d; all replicas | Stolen, % |
+|---|---|---|---|---|---|---|
+| 12 | 4,410 | 103/372; 104/411; 118/412 | 110/417; 184/492; 202/565 | 240 ms | 2.7; 1.4; 23.3 | 1.1 |
+| 12; `--lock-rate 10000 --list-rate 2` | 10,967, void | 6,800/10,400 | The same | 10 s | 2.8; 1.3; 21.7 | 5.5 |
+| The same with `--watchers 18000 --push-rate 125` | 10,986, void | 11,300/15,600 | The same | 15 s | 2.6; 1.5; 25.4 | 0.4 |
+| 30; `--files 250000 --branches 1200 --commits 20000 --directory-width 2000 --standing-locks 5000 --lock-rate 2000 --push-rate 50 --memory-limit 2GiB` | 2,152 | 81/144; 81/144; 96/153 | 87/146; 156/221; 172/238 | 11 ms | 2.4; 0.6; 23.0 | 0.5 |
+
+Cells for caches have the worst of four. In the last row, the figures of the last six replicas were not kept. In the third, a release took up to 71 s to be visible.
+
+The driver's lateness accounts for nearly all of the void runs' latency, so they show this machine's limit and not the cluster's. The `10x` repository was therefore not tried.
+One miss does not depend on the machine: a cache in b or c needs a round trip to the leader besides the commit's, so its p50 is 156 or 172 ms against a target of 91 or 106.
+
 ## What needs separate machines
 
 Whether fetch capacity grows with the caches. A fetch of stored objects asks the leader only for a read barrier, so it should, as it did for read replicas up to 12.

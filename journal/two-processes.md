@@ -37,6 +37,8 @@ So a lower grant p99 here would justify building the design. A higher one reject
 
 ## How to run it
 
+The code lost and was removed. Commit `140e42f2` has it.
+
 ```sh
 causal-bench mixed --scale studio --packet-links bbr --loss 0.1 --stages
 causal-bench mixed --scale studio --packet-links bbr --loss 0.1 --stages --second-process all --second-nice 10
@@ -48,4 +50,19 @@ The code is `secondprocess.go` in `internal/testing/bench/load` and `internal/te
 ## Result
 
 At scale `small`, three runs had no wrong answer: `all` with `--second-nice 10` twice, and `reads` with `--second-cores 2`. The machine was overloaded, so their latencies compare nothing.
-Scale `studio` is not measured yet.
+
+At scale `studio` the designs alternated at `69bb5279`, without `--stages`, on an otherwise idle 32-core virtual machine. No run had a wrong answer.
+
+| Runs in order | One process | `all`, niceness 10 | `reads`, niceness 10 |
+|---|---|---|---|
+| Grant p99 in c, ms | 131, 111, 117 | 338, 213, 391 | 592 |
+| Grant p99 in a; b, ms | 102, 85, 89; 109, 91, 91 | 114, 146, 124; 149, 133, 195 | 436; 385 |
+| Push p99, ms | 118, 102, 107 | 684, 411, 627 | 257 |
+| Fetch p99, ms | 247, 217, 220 | 1,880, 1,229, 1,561 | 1,184 |
+| Release visible, p99, ms | 1,180, 930, 987 | 1,700, 1,270, 2,826 | 1,561 |
+| Cores of office c | 4.3, 4.0, 4.1 | 6.9, 6.3, 6.5 | 5.9 |
+| Stolen CPU time, % | 8.5, 2.0, 2.0 | 7.9, 4.2, 16.3 | 14.8 |
+| Void, because the emulator was late | None | The third | Yes |
+
+**One process stays.** The best run of two processes, with 4.2% stolen, is worse than the worst run of one, with 8.5%. The second process adds about 2.4 cores to office c, which then uses 6.5 of its 8.
+The single run of `reads` decides nothing about that variant.
