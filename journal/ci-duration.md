@@ -38,3 +38,5 @@ A whole run of 460a1ea7 in a clean clone, with an empty build cache and other te
 
 **A lost run.** One whole run was started from a worktree that was deleted a moment later, so it never began, and nobody read its log for 20 minutes.
 That commit then failed CI on [one race in the simulation](flaky-tests.md).
+
+At 442d05ca, on an idle machine with a filled build cache, a whole run passed in 1,412 s: 948 s until the end of the parallel phase, and 464 s for the exclusive jobs.
