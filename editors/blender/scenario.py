@@ -329,6 +329,13 @@ def catch_up_during_save(path: Path) -> None:
     expect_state("unlocked")
 
 
+def save_file(path: Path) -> None:
+    open_file(path)
+    add_object("Crates")
+    bpy.ops.wm.save_mainfile()
+    expect_state("locked")
+
+
 STEPS = (
     create_file,
     lock_and_edit,
@@ -340,6 +347,7 @@ STEPS = (
     recover_auto_save_without_marker,
     catch_up_during_load,
     catch_up_during_save,
+    save_file,
 )
 
 if __name__ == "__main__":

@@ -45,6 +45,12 @@ def handle_save_end(*_arguments: Any) -> None:
     session.finish_save(get_open_path())
 
 
+@persistent
+def handle_undo(*_arguments: Any) -> None:
+    if session.document is not None:
+        session.document.mark_modified()
+
+
 def poll_session() -> float:
     """Advances the session, and redraws the windows if its text has changed. It returns the delay of the next call."""
     session.poll_jobs()
@@ -58,6 +64,8 @@ HANDLERS = (
     (bpy.app.handlers.load_post, handle_load),
     (bpy.app.handlers.save_pre, handle_save_start),
     (bpy.app.handlers.save_post, handle_save_end),
+    (bpy.app.handlers.undo_post, handle_undo),
+    (bpy.app.handlers.redo_post, handle_undo),
 )
 
 

@@ -1,5 +1,6 @@
 """Runs git-causal in the background and decodes its JSON. This module does not depend on Blender."""
 
+import errno
 import json
 import os
 import subprocess
@@ -16,8 +17,10 @@ CAUSAL_PREFIX = ("git", "causal")
 
 if sys.platform == "win32":
     CREATION_FLAGS = subprocess.CREATE_NO_WINDOW
+    PROGRAM_SUFFIXES = (".exe", "")
 else:
     CREATION_FLAGS = 0
+    PROGRAM_SUFFIXES = ("",)
 
 
 @dataclass(frozen=True)
@@ -56,6 +59,19 @@ class Result:
         ]
 
 
+def find_program(name: str) -> str:
+    """Returns the absolute path of name, searching only the absolute directories of PATH.
+
+    Windows, or a relative entry of PATH, would search the current directory, where another user may have pushed a program.
+    """
+    for directory in os.get_exec_path():
+        for suffix in PROGRAM_SUFFIXES:
+            path = Path(directory, name + suffix)
+            if path.is_absolute() and os.access(path, os.X_OK) and path.is_file():
+                return str(path)
+    raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), name)
+
+
 def find_working_copy(path: Path) -> Path | None:
     """Returns the root of the clone that contains path, if git-causal has set that clone up. It uses no network.
 
@@ -70,9 +86,9 @@ def read_head(root: Path) -> bytes:
     return query_git(root, "rev-parse", "--show-toplevel", "HEAD", "--symbolic-full-name", "HEAD")
 
 
-def read_index_entry(path: Path) -> bytes:
-    """Returns a value that identifies the staged version of path."""
-    return query_git(path.parent, "--literal-pathspecs", "ls-files", "--stage", "--", path.name)
+def read_index_entry(root: Path, path: Path) -> bytes:
+    """Returns a value that identifies the staged version of path, which is empty if path is untracked."""
+    return query_file(root, path, "ls-files", "--stage")
 
 
 def find_index_lock(root: Path) -> Path:
@@ -80,10 +96,19 @@ def find_index_lock(root: Path) -> Path:
     return root / os.fsdecode(query_git(root, "rev-parse", "--git-path", "index.lock").rstrip(b"\n") or b".git/index.lock")
 
 
+def query_file(root: Path, path: Path, *arguments: str) -> bytes:
+    """Calls query_git with path as the last argument."""
+    return query_git(root, "--literal-pathspecs", *arguments, "--", path.relative_to(root).as_posix())
+
+
 def query_git(root: Path, *arguments: str) -> bytes:
-    """Returns the standard output of a local Git command, which is empty if Git cannot run."""
+    """Returns the standard output of a local Git command, which is empty if Git cannot run.
+
+    root must be that of the working copy. Git would take a subdirectory with HEAD, objects and refs for a repository, and obey its config.
+    """
     try:
-        return subprocess.run(["git", *arguments], cwd=root, capture_output=True, creationflags=CREATION_FLAGS, check=False).stdout
+        command = [find_program("git"), "-c", "safe.bareRepository=explicit", *arguments]
+        return subprocess.run(command, cwd=root, capture_output=True, creationflags=CREATION_FLAGS, check=False).stdout
     except OSError:
         return b""
 
@@ -129,7 +154,7 @@ class Job:
         self._stdout, self._stderr = tempfile.TemporaryFile(), tempfile.TemporaryFile()  # noqa: SIM115 - _read_result closes both.
         try:
             self._process = subprocess.Popen(
-                arguments,
+                [find_program(arguments[0]), *arguments[1:]],
                 cwd=self.root,
                 # A prompt or an editor would wait for a terminal that Blender lacks.
                 env={**os.environ, "GIT_TERMINAL_PROMPT": "0", "GIT_EDITOR": "true"},

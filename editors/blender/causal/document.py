@@ -8,8 +8,11 @@ from typing import NamedTuple
 
 import bpy
 
-from .client import find_index_lock, query_git, read_index_entry
+from .client import find_index_lock, query_file, read_index_entry
 from .version import UNKNOWN_SIGNATURE, Signature, is_unchanged_since, read_marker, read_signature, write_marker
+
+# No result of read_index_entry has this value.
+UNKNOWN_INDEX_ENTRY = b"unknown"
 
 
 class UnsavedImagesError(Exception):
@@ -17,10 +20,10 @@ class UnsavedImagesError(Exception):
 
 
 class Backup(NamedTuple):
-    """The newer file during a save. path is in directory, unless the file could not be copied there."""
+    """The newer file during a save. path is in directory, unless the file could not be copied there. It is None for an absent file."""
 
     directory: tempfile.TemporaryDirectory[str] | None
-    path: Path
+    path: Path | None
     signature: Signature
 
 
@@ -38,11 +41,12 @@ class Document:
 
     def __init__(self, path: Path, root: Path) -> None:
         self.path = path
+        self._root = root
         self._index_lock_path = find_index_lock(root)
         self._loaded_signature = UNKNOWN_SIGNATURE
         # The file's signature at the last call of is_outdated, which precedes the next load.
         self._observed_signature: Signature = None
-        # Blender does not mark the data as modified after a recovery, or after a save that a catch-up has replaced.
+        # Blender does not mark the data as modified after a recovery, an undo, a redo, "Save Copy" or a save that a catch-up has replaced.
         self._has_unsaved_data = False
         self._is_reloading = False
         # The result of read_index_entry before the oldest save that verify_save has not examined.
@@ -76,6 +80,9 @@ class Document:
     def is_modified(self) -> bool:
         return bool(bpy.data.is_dirty or self._has_unsaved_data)
 
+    def mark_modified(self) -> None:
+        self._has_unsaved_data = True
+
     def has_unsaved_work(self) -> bool:
         return self.is_modified() or bool(list_unsaved_images())
 
@@ -93,14 +100,25 @@ class Document:
             self._is_reloading = False
         return copy_path
 
-    def prepare_save(self) -> None:
-        """Backs up a newer file before a save. A handler can neither cancel the save nor, in Blender 3.4, learn its target."""
+    def prepare_save(self) -> bytes:
+        """Backs up a newer file before a save. A handler can neither cancel the save nor, in Blender 3.4, learn its target.
+
+        It returns the index entry from which the data derives, or UNKNOWN_INDEX_ENTRY if the document is outdated.
+        """
         self.restore_backup()
+        self._has_unsaved_data = self.is_modified()
         if self._entry_before_save is None:
-            self._entry_before_save = read_index_entry(self.path)
-        if not self.is_outdated() or not self.path.exists():
-            return
+            self._entry_before_save = read_index_entry(self._root, self.path)
+        if not self.is_outdated():
+            return self._entry_before_save
+        self._create_backup()
+        return UNKNOWN_INDEX_ENTRY
+
+    def _create_backup(self) -> None:
         signature = read_signature(self.path)
+        if signature is None:
+            self._backup = Backup(None, None, None)
+            return
         try:
             directory = tempfile.TemporaryDirectory(prefix="causal-")
             self._backup = Backup(directory, Path(shutil.copy2(self.path, directory.name)), signature)
@@ -113,7 +131,14 @@ class Document:
         signature = read_signature(self.path)
         if self._backup is None and signature is not None and signature != self._loaded_signature:
             self._loaded_signature, self._has_unsaved_data = signature, False
-        return self.restore_backup()
+        copy_path = self.restore_backup()
+        if copy_path is not None:
+            self._has_unsaved_data = False
+        return copy_path
+
+    def expect_index_entry(self, entry: bytes) -> None:
+        """Makes verify_save examine a "Save As" to path. entry is the version of path from which the data derives, or empty for none."""
+        self._entry_before_save = entry
 
     def has_unverified_save(self) -> bool:
         return self._entry_before_save is not None
@@ -122,18 +147,21 @@ class Document:
         """Detects a catch-up during a save, unless the index is locked: a catch-up replaces the file and its entry under that lock.
 
         If the save has replaced the newer file, it moves the save to a copy, checks that file out again and returns the copy's path.
+        A file that the catch-up has moved or deleted stays absent.
         """
         if self._entry_before_save is None or self._index_lock_path.exists():
             return None
         entry, self._entry_before_save = self._entry_before_save, None
-        if read_index_entry(self.path) == entry:
+        current_entry = read_index_entry(self._root, self.path)
+        if current_entry == entry:
             return None
         self._loaded_signature = UNKNOWN_SIGNATURE
-        if not self.path.exists() or not query_git(self.path.parent, "--literal-pathspecs", "diff", "--name-only", "--", self.path.name):
+        if not self.path.exists() or (current_entry and not query_file(self._root, self.path, "diff", "--name-only")):
             self._has_unsaved_data = True
             return None
         copy_path = self.path.rename(self._choose_copy_path())
-        query_git(self.path.parent, "checkout-index", "--index", "--", self.path.name)
+        if current_entry:
+            query_file(self._root, self.path, "checkout-index", "--index")
         return copy_path
 
     def restore_backup(self) -> Path | None:
@@ -147,7 +175,8 @@ class Document:
         copy_path = None
         if read_signature(self.path) != backup.signature:
             copy_path = self.path.rename(self._choose_copy_path()) if self.path.exists() else None
-            shutil.move(backup.path, self.path)
+            if backup.path is not None:
+                shutil.move(backup.path, self.path)
         if backup.directory is not None:
             backup.directory.cleanup()
         return copy_path

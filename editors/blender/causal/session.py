@@ -63,9 +63,12 @@ class Session:
         self._last_poll_time = time.time()
         # The documents with an unverified save. They need not be open any more.
         self._saved_documents: set[Document] = set()
+        # The result of Document.prepare_save for each path that the data in memory has had since its load.
+        self._base_entries: dict[Path, bytes] = {}
 
     def finish_load(self, path: Path | None, may_be_recovered: bool) -> None:
         previous = self.document
+        self._base_entries.clear()
         self.open_file(path)
         if self.document is not None:
             self.document.finish_load(previous, self._last_poll_time, may_be_recovered)
@@ -99,12 +102,15 @@ class Session:
         write_marker(None)
         if self.document is not None:
             self._saved_documents.add(self.document)
-            self.document.prepare_save()
+            self._base_entries[self.document.path] = self.document.prepare_save()
 
     def finish_save(self, path: Path | None) -> None:
         """Follows a save, after which Blender has path open."""
         if self.document is None or path != self.document.path:
             self.open_file(path)
+            if self.document is not None:
+                self.document.expect_index_entry(self._base_entries.get(self.document.path, b""))
+                self._saved_documents.add(self.document)
         if self.document is not None:
             self._report_copy(self.document, self.document.finish_save())
         self.verify_saves()
@@ -126,7 +132,8 @@ class Session:
 
     def _report_copy(self, document: Document, copy_path: Path | None) -> None:
         if copy_path is not None:
-            self.messages, self.remedies = [f"Your work was saved as {copy_path.name}, because {document.path.name} is newer."], []
+            reason = "may have edits that your work lacks" if document.path.exists() else "was moved or deleted"
+            self.messages, self.remedies = [f"Your work was saved as {copy_path.name}, because {document.path.name} {reason}."], []
             self._show_alert()
 
     def request_status(self, warning_prefix: str = "") -> None:

@@ -96,7 +96,7 @@ type Repository struct {
 
 // Open returns the working copy that contains directory. It runs Git twice: for the directories and for the configuration.
 func Open(ctx context.Context, directory string) (*Repository, error) {
-	git := gitcli.Runner{Directory: directory}
+	git := RestrictDiscovery(gitcli.Runner{Directory: directory})
 	repo := &Repository{}
 	var configRead errgroup.Group
 	configRead.Go(func() (err error) { repo.Config, err = git.ReadConfig(ctx); return err })

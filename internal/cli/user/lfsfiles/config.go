@@ -48,6 +48,7 @@ func isTreeless(repo *gitrepo.Repository) bool {
 // readLFSURLs reads the .lfsconfig of the working tree and of each of commits.
 func readLFSURLs(repo *gitrepo.Repository, commits []oid.ID) ([]string, error) {
 	var blobs []oid.ID
+	var urls []string
 	for _, commit := range commits {
 		root, err := repo.Trees.GetRoot(commit)
 		if err != nil {
@@ -57,13 +58,15 @@ func readLFSURLs(repo *gitrepo.Repository, commits []oid.ID) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		if file.Mode.IsBlob() && !slices.Contains(blobs, file.ID) {
+		if file.Mode.IsBlob() && !file.Mode.IsRegular() {
+			urls = append(urls, object.UnknownLFSURL) // Git LFS follows a symbolic link.
+		} else if file.Mode.IsBlob() && !slices.Contains(blobs, file.ID) {
 			blobs = append(blobs, file.ID)
 		}
 	}
 	// A file that cannot be read gives Git LFS no URL either.
 	content, _ := os.ReadFile(repo.GetAbsolutePath(object.LFSConfigName))
-	urls := object.ListLFSEndpointURLs(content, repo.Remote)
+	urls = append(urls, object.ListLFSEndpointURLs(content, repo.Remote)...)
 	_ = repo.Objects.Prefetch(blobs)
 	for _, blob := range blobs {
 		content, _ := repo.Objects.ReadBlob(blob)

@@ -52,7 +52,7 @@ func ListSubmoduleChanges(ctx context.Context, repo *gitrepo.Repository) ([]Subm
 }
 
 func isSubmoduleStale(ctx context.Context, repo *gitrepo.Repository, path string, recorded oid.ID) (bool, error) {
-	submodule := gitrepo.NewRunner(repo.GetAbsolutePath(path))
+	submodule := gitrepo.RestrictDiscovery(gitrepo.NewRunner(repo.GetAbsolutePath(path)))
 	checkedOut, err := gitrepo.ReadID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
 	if err != nil || repo.Head.IsZero() {
 		return false, err

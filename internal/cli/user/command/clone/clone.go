@@ -52,7 +52,7 @@ type Options struct {
 // Clone makes a partial, sparse clone and sets it up. It resumes a clone of the
 // same URL whose checkout is unfinished.
 func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clonesetup.SetupResult, error) {
-	var git gitcli.Runner
+	git := gitrepo.RestrictDiscovery(gitcli.Runner{})
 	config, err := git.ReadConfig(ctx)
 	if err != nil {
 		return clonesetup.SetupResult{}, err
@@ -87,8 +87,8 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 			return clonesetup.SetupResult{}, err
 		}
 		source := checkout.CloneSource{
-			Git: origin.ConfigureGit(gitrepo.NewRunner(""), "origin", replicaURL, options.Credentials), Post: connection.NewPostFunc(server, replicaURL),
-			URL: gitURL, Branch: options.Branch, Progress: reporter.GetTerminal(),
+			Git:  origin.ConfigureGit(gitrepo.RestrictDiscovery(gitrepo.NewRunner("")), "origin", replicaURL, options.Credentials),
+			Post: connection.NewPostFunc(server, replicaURL), URL: gitURL, Branch: options.Branch, Progress: reporter.GetTerminal(),
 		}
 		if err := cloneHistory(ctx, source, destination, options.IsSingleBranch, reporter); err != nil {
 			return clonesetup.SetupResult{}, err

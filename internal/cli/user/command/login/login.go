@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/invocation"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/output"
@@ -108,7 +109,7 @@ func openRemote(ctx context.Context, arguments []string) (*remote.Remote, error)
 		}
 		return origin, err
 	}
-	var git gitcli.Runner
+	git := gitrepo.RestrictDiscovery(gitcli.Runner{})
 	config, err := git.ReadConfig(ctx)
 	if err != nil {
 		return nil, err
