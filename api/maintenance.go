@@ -63,4 +63,10 @@ type ReplicaCollection struct {
 type PackRequest struct {
 	Wants []string `json:"wants"`
 	Haves []string `json:"haves,omitempty"`
+	// VerifiesPacks makes the replica first read the repository's packs, and replace the corrupt ones.
+	VerifiesPacks bool `json:"verify_packs,omitempty"`
 }
+
+// ClusterIDsHeader is in the reply to GET /api/v1/backup/state. It has the ids of the clusters that this one was
+// recovered from and then its own, separated by spaces. Each bootstrap, restore and recovery creates a random id.
+const ClusterIDsHeader = "Causal-Cluster-Ids"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 
 	"causal.example/causal/api"
 )
@@ -22,10 +23,26 @@ func (c *Client) CollectGarbage(ctx context.Context, request api.GCRequest) (api
 	return report, err
 }
 
+// BackupState is the stream of a snapshot, and its origin.
+type BackupState struct {
+	io.ReadCloser
+	// ClusterIDs are those of api.ClusterIDsHeader.
+	ClusterIDs []string
+	// ReplicaURL is the scheme and host at which the request was answered.
+	ReplicaURL string
+}
+
 // OpenBackupState returns a consistent snapshot of the replicated state, which
 // includes everything that was acknowledged before the call.
-func (c *Client) OpenBackupState(ctx context.Context) (io.ReadCloser, error) {
-	return c.openStream(ctx, call{method: http.MethodGet, path: "/api/v1/backup/state"})
+func (c *Client) OpenBackupState(ctx context.Context) (state *BackupState, err error) {
+	err = c.perform(ctx, call{method: http.MethodGet, path: "/api/v1/backup/state"}, func(response *http.Response) error {
+		state = &BackupState{
+			ReadCloser: response.Body, ClusterIDs: strings.Fields(response.Header.Get(api.ClusterIDsHeader)),
+			ReplicaURL: response.Request.URL.Scheme + "://" + response.Request.URL.Host,
+		}
+		return nil
+	})
+	return state, err
 }
 
 // OpenBackupPack returns a thin Git pack of the repository's objects.

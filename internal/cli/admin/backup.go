@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/admin/backup"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
@@ -45,6 +46,8 @@ func newBackupCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false, "read every LFS object in DIR now, and replace the corrupt ones")
 	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "exit with 0 although no replica supplied some objects")
+	command.Flags().BoolVar(&options.ReplacesCluster, "replace-cluster", false,
+		"make this cluster the owner of a DIR that belongs to another, which it has replaced for good")
 	remote.addFlags(command)
 	return command
 }
@@ -68,8 +71,16 @@ func printLosses(command *cobra.Command, summary backup.Summary) {
 		command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
 	}
 	for _, object := range summary.RevivedLFSObjects {
-		command.PrintErrf("Not backed up: this directory records a purge of LFS object %s, which the cluster has. Repeat it:  causald purge %s %[1]s --reason TEXT\n",
-			object.ID, object.Repository)
+		command.PrintErrf("Not backed up: this directory records a purge of LFS object %s, which the cluster has.\n"+
+			"  Replace or delete any file whose head it is, and repeat the purge:  causald purge %s %[1]s --reason TEXT\n"+
+			"  To keep the object instead, remove its entry from purged.json in this directory.\n", object.ID, object.Repository)
+	}
+	for _, head := range summary.PurgedHeads {
+		command.PrintErrf("Purged after this snapshot: %s in scope %s of repository %s (LFS object %s)\n",
+			explain.FormatName(head.Path), explain.FormatName(head.Scope), head.Repository, head.ID)
+	}
+	if len(summary.PurgedHeads) > 0 {
+		command.PrintErrln("Nobody can download those files until a resend or a submit replaces them:  git causal submit --overwrite-unseen")
 	}
 	for _, ref := range summary.LostRefs {
 		command.PrintErrf("Absent or corrupt: Git objects of %s at %s of repository %s\n", ref.Name, ref.ID, ref.Repository)
@@ -129,6 +140,7 @@ func newRestoreCommand() *cobra.Command {
 				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
 			}
 			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
+			command.PrintErrf("Unless this is a trial, back up the new cluster once it runs:  causald backup --replace-cluster %s\n", arguments[0])
 			if options.DefersLFS {
 				command.PrintErrf("Keep %s mounted and readable by replica %s until that passes: the LFS objects are not copied yet.\n", arguments[0], settings.Name)
 			}

@@ -37,6 +37,7 @@ func (h *Handler) writeBackupState(call *exchange) error {
 		return err
 	}
 	return h.config.Database.ReadCurrent(call.ctx, func(view *state.View) error {
+		call.Header().Set(api.ClusterIDsHeader, h.config.Maintenance.FormatClusterIDs())
 		call.setContentType("application/octet-stream")
 		_, err := view.WriteTo(call)
 		return err
@@ -54,6 +55,12 @@ func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error
 	haves, havesErr := oid.ParseEach(request.Haves)
 	if err := cmp.Or(wantsErr, havesErr); err != nil {
 		return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %s.", err.Error())
+	}
+	if request.VerifiesPacks {
+		// Git copies a stored object without checking it, so only the receiver has noticed a corrupt one.
+		if _, err := h.config.Objects.Git.ScrubGit(call.ctx, call.repository, gitstore.ScrubIDs); err != nil {
+			h.config.Logger.Warn("cannot repair the packs for a backup", "repository", call.repository, "error", err)
+		}
 	}
 	err := h.config.Objects.Git.EnsureObjects(call.ctx, call.repository, wants...)
 	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, peerset.ErrUnavailable) {

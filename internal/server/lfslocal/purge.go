@@ -17,7 +17,21 @@ import (
 // after it has ended, and DeleteCopies runs after the tombstone is applied, so in either order one of them deletes the copy.
 type purgeFilter struct {
 	blobstore.Store
-	records *lfsrecord.Reader
+	records        *lfsrecord.Reader
+	checkExclusive func(context.Context) error
+}
+
+// Delete keeps a purged object in a store that another cluster has used, in which it may be a head.
+func (f purgeFilter) Delete(ctx context.Context, namespace string, id blobstore.ID) error {
+	if api.GetCode(f.refusePurged(namespace, id)) == api.CodePurged {
+		if sharedErr := f.checkExclusive(ctx); sharedErr != nil {
+			if _, err := f.Store.Stat(ctx, namespace, id); errors.Is(err, blobstore.ErrNotFound) {
+				return nil
+			}
+			return sharedErr
+		}
+	}
+	return f.Store.Delete(ctx, namespace, id)
 }
 
 // refusePurged also covers the trash and the corrupt copies, whose namespaces start with the repository and "@".
@@ -78,6 +92,11 @@ func (f purgeFilter) PutGroup(ctx context.Context, namespace string, contents []
 }
 
 func (f purgeFilter) Move(ctx context.Context, source, destination string, id blobstore.ID) error {
+	if api.GetCode(f.refusePurged(source, id)) == api.CodePurged {
+		if err := f.checkExclusive(ctx); err != nil {
+			return err
+		}
+	}
 	moveErr := f.Store.Move(ctx, source, destination, id)
 	_, err := f.deleteIfPurged(ctx, destination, id)
 	return errors.Join(moveErr, err)

@@ -72,10 +72,10 @@ type Store struct {
 func NewStore(ctx context.Context, config Config) *Store {
 	s := &Store{
 		name: config.Name, isCache: config.IsCache, previous: config.Previous, records: config.Records,
-		damageFilter: &damageFilter{Store: purgeFilter{config.Blobs, config.Records}},
-		stores:       config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
+		stores: config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
 		awaitPending: config.AwaitPending, reportCorruption: config.ReportCorruption, copySyncSlot: semaphore.NewWeighted(1),
 	}
+	s.damageFilter = &damageFilter{Store: purgeFilter{config.Blobs, config.Records, s.CheckStoreIsExclusive}}
 	s.spools = &spoolIndex{Store: mountGuard{Store: s.damageFilter, local: s}}
 	s.blobs = s.spools
 	s.recordStoreLocation(ctx)

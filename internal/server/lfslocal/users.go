@@ -14,6 +14,9 @@ import (
 // repository's name contains "@".
 const usersNamespace = "store@clusters"
 
+// ErrSharedStore reports the marker of another cluster.
+var ErrSharedStore = errors.New("another cluster has used this LFS store")
+
 func buildUserMarker(clusterID uint64) (blobstore.Object, []byte) {
 	content := fmt.Appendf(nil, "This store is used by cluster %016x.\n", clusterID)
 	return blobstore.Object{ID: sha256.Sum256(content), Size: int64(len(content))}, content
@@ -50,8 +53,8 @@ func (s *Store) CheckStoreIsExclusive(ctx context.Context) error {
 			return err
 		}
 		if !ownMarkerIDs[info.ID] {
-			return fmt.Errorf("another cluster has used this LFS store, so none of its objects is collected; "+
-				"once that cluster is gone for good, delete objects/%s/%.2s/%[2]s from the store", usersNamespace, info.ID.String())
+			return fmt.Errorf("%w, so none of its objects is collected or purged; "+
+				"once that cluster is gone for good, delete objects/%s/%.2s/%[3]s from the store", ErrSharedStore, usersNamespace, info.ID.String())
 		}
 	}
 	return nil

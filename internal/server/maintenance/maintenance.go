@@ -7,6 +7,7 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -45,6 +46,15 @@ func New(config Config) *Service {
 	peer.HandleCall(config.Network, pathCollect, s.collectReplica)
 	peer.HandleCall(config.Network, pathRecordAwaited, s.recordReplicaLFS)
 	return s
+}
+
+// FormatClusterIDs returns the value of api.ClusterIDsHeader.
+func (s *Service) FormatClusterIDs() (text string) {
+	status := s.config.GetStatus()
+	for _, id := range status.ReplacedClusterIDs {
+		text += fmt.Sprintf("%016x ", id)
+	}
+	return text + fmt.Sprintf("%016x", status.ClusterID)
 }
 
 // callMembers runs handler on all members, and returns their outputs in name order. describeFailure makes the output of

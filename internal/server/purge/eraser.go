@@ -27,6 +27,8 @@ const (
 	eraseTimeout = 10 * time.Second
 	// eraseInterval is the time between a replica's checks for new tombstones.
 	eraseInterval = time.Second
+	// sharedStoreInterval replaces eraseInterval while the deletion waits for an admin.
+	sharedStoreInterval = time.Minute
 )
 
 // Eraser deletes one replica's copies of purged objects.
@@ -51,7 +53,17 @@ func NewEraser(database *state.Database, lfs *lfssync.Service, journal *pushjour
 // Start deletes copies in the background, until runner stops.
 func (e *Eraser) Start(runner *background.Runner) {
 	runner.Spawn(func() {
-		runner.RunPeriodically(eraseInterval, "delete purged LFS objects", func() error { return e.eraseCopies(runner.GetContext()) })
+		var nextAttempt time.Time
+		runner.RunPeriodically(eraseInterval, "delete purged LFS objects", func() error {
+			if time.Now().Before(nextAttempt) {
+				return nil
+			}
+			err := e.eraseCopies(runner.GetContext())
+			if errors.Is(err, lfslocal.ErrSharedStore) {
+				nextAttempt = time.Now().Add(sharedStoreInterval)
+			}
+			return err
+		})
 	})
 }
 
@@ -120,7 +132,9 @@ func (s *Service) eraseEverywhere(ctx context.Context) []api.PendingReplica {
 				// The cause may name server paths, so only the log gets it.
 				if _, err = s.Eraser.handleErase(ctx, status.Name, struct{}{}); err != nil {
 					s.Logger.Warn("cannot delete the copies of purged LFS objects", "error", err)
-					err = errors.New("its log has the cause")
+					if !errors.Is(err, lfslocal.ErrSharedStore) {
+						err = errors.New("its log has the cause")
+					}
 				}
 			} else if member.IsReachable {
 				if err = s.Network.Call(ctx, peer.Address{Name: member.Name, HostPort: member.Address}, pathErase, struct{}{}, new(struct{})); err != nil {

@@ -18,10 +18,16 @@ import (
 const repairDelay = 2 * time.Second
 
 // clusterSource reads objects through a replica's client port.
-type clusterSource struct{ server *client.Client }
+type clusterSource struct {
+	server *client.Client
+	// hasFailedPack makes the next request for a pack have the replica verify its own first.
+	hasFailedPack bool
+}
 
-func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
-	pack, err := s.server.OpenBackupPack(ctx, api.PackRequest{Wants: oid.FormatEach(wants), Haves: oid.FormatEach(haves)})
+func (s *clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
+	request := api.PackRequest{Wants: oid.FormatEach(wants), Haves: oid.FormatEach(haves), VerifiesPacks: s.hasFailedPack}
+	s.hasFailedPack = false
+	pack, err := s.server.OpenBackupPack(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -30,20 +36,21 @@ func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, out
 	return err
 }
 
-func (s clusterSource) handlePackFailure(ctx context.Context, cause error) error {
+func (s *clusterSource) handlePackFailure(ctx context.Context, cause error) error {
+	s.hasFailedPack = true
 	return s.checkReplica(ctx, cause)
 }
 
-func (s clusterSource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
+func (s *clusterSource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
 	return s.server.DownloadObject(ctx, client.Object{OID: object.ID.String(), Size: object.Size}, output)
 }
 
-func (s clusterSource) handleLFSFailure(ctx context.Context, cause error) error {
+func (s *clusterSource) handleLFSFailure(ctx context.Context, cause error) error {
 	return s.checkReplica(ctx, cause)
 }
 
 // checkReplica waits for as long as cause suggests, and fails unless the replica then answers with a majority.
-func (s clusterSource) checkReplica(ctx context.Context, cause error) error {
+func (s *clusterSource) checkReplica(ctx context.Context, cause error) error {
 	delay := api.GetRetryDelay(cause)
 	if _, isAborted := errors.AsType[*client.TransportError](cause); isAborted || !client.IsRetryable(cause) {
 		delay = repairDelay

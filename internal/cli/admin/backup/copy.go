@@ -87,9 +87,20 @@ func (j copyJob) copyGit(ctx context.Context) error {
 	for ref := range state.RepositoryKeys(j.repository).Refs("").Scan(j.view) {
 		refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.Tip})
 	}
+	hasLostTip := false
 	for _, ref := range refs {
 		if !repository.HasObject(ref.ID) {
 			j.summary.LostRefs = append(j.summary.LostRefs, LostRef{j.repository, ref})
+			hasLostTip = true
+		}
+	}
+	if hasLostTip && j.destination.isBackup {
+		// The new refs are the haves of that request.
+		if err := repository.WriteRefs(refs); err != nil {
+			return err
+		}
+		if err := j.copyRoots(ctx, repository, listAcceptedCommits(j.view, j.repository)); err != nil {
+			return fmt.Errorf("copy the history of lost tips: %w", err)
 		}
 	}
 	return repository.WriteRefs(refs) // It flushes the objects first.

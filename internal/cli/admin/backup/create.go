@@ -17,16 +17,17 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// ErrIncompleteSnapshot reports a snapshot that was written despite Summary.HasLosses.
-var ErrIncompleteSnapshot = errors.New("the snapshot lacks the listed objects, which no replica supplied, and has everything else; " +
-	`repeat the backup once "causald verify" passes, or with --skip-lost if they are lost for good`)
+// ErrIncompleteSnapshot reports a snapshot that was written despite Summary.HasLosses or Summary.GitFailures.
+var ErrIncompleteSnapshot = errors.New("the snapshot lacks the listed objects, and has everything else")
 
 // CreateOptions are the choices of Create.
 type CreateOptions struct {
 	// VerifiesAll reads every LFS object of the snapshot that the directory has, not only those that are due.
 	VerifiesAll bool
-	// SkipsLost suppresses ErrIncompleteSnapshot.
+	// SkipsLost suppresses ErrIncompleteSnapshot, unless the transfer of a pack has failed.
 	SkipsLost bool
+	// ReplacesCluster makes the cluster the owner of a directory that belongs to another.
+	ReplacesCluster bool
 }
 
 // Create adds a snapshot of a running cluster to the backup directory root, which
@@ -45,7 +46,7 @@ func Create(ctx context.Context, server client.Config, root string, options Crea
 		if options.VerifiesAll {
 			destination.scrub = scrubWindow{end: time.Now()}
 		}
-		scratch := filepath.Join(root, "scratch")
+		scratch := filepath.Join(root, scratchName)
 		if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 			return err
 		}
@@ -62,13 +63,17 @@ func Create(ctx context.Context, server client.Config, root string, options Crea
 			return err
 		}
 		defer store.Close()
-		if err := downloadState(ctx, server, snapshot.File, store); err != nil {
+		cluster, err := downloadState(ctx, server, snapshot.File, store)
+		if err != nil {
 			return fmt.Errorf("copy the state: %w", err)
+		}
+		if err := cluster.claimDirectory(ctx, root, destination.lfs, options.ReplacesCluster); err != nil {
+			return err
 		}
 		openSource := func(repository string) (source, error) {
 			server.Repository = repository
 			connection, err := client.New(server)
-			return clusterSource{connection}, err
+			return &clusterSource{server: connection}, err
 		}
 		// Purged objects go first, since the copy may take days or fail.
 		if err := recordPurges(ctx, root, store, destination.lfs, &summary); err != nil {
@@ -89,21 +94,58 @@ func Create(ctx context.Context, server client.Config, root string, options Crea
 		}
 		return durable.SyncPaths(filepath.Dir(snapshotPath))
 	})
-	if err == nil && summary.HasLosses() && !options.SkipsLost {
-		err = ErrIncompleteSnapshot
+	switch {
+	case err != nil:
+	case len(summary.GitFailures) > 0:
+		err = fmt.Errorf("%w; a transfer of Git objects has failed, so repeat the backup, through any replica", ErrIncompleteSnapshot)
+	case summary.HasLosses() && !options.SkipsLost:
+		err = fmt.Errorf(`%w; repeat the backup once they are repaired and "causald verify" passes, `+
+			"or with --skip-lost if they are lost for good", ErrIncompleteSnapshot)
 	}
 	return summary, err
 }
 
 // prepareDirectory refuses a directory that holds anything but a backup.
 func prepareDirectory(root string) error {
-	if _, err := listSnapshots(root); err == nil {
-		return nil
-	}
-	if entries, _ := listDataEntries(root); len(entries) > 0 {
+	if !isBackupDirectory(root) && !isUnusedDirectory(root) {
 		return fmt.Errorf("%s is neither empty nor a backup directory", root)
 	}
 	return durable.CreateDirectory(filepath.Join(root, snapshotsName), 0o700)
+}
+
+// isBackupDirectory reports whether root has a file that only a backup writes.
+func isBackupDirectory(root string) bool {
+	if _, err := os.Stat(filepath.Join(root, ownerName)); err == nil {
+		return true
+	}
+	names, err := listSnapshots(root)
+	if err != nil {
+		return false
+	}
+	if _, err := os.Stat(filepath.Join(root, lfsName, "store.json")); err == nil {
+		return true
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, isTime := parseSnapshotTime(name)
+		return isTime
+	})
+}
+
+// isUnusedDirectory reports whether root is absent, empty, or has only what a backup creates before its LFS store is complete.
+func isUnusedDirectory(root string) bool {
+	entries, _ := listDataEntries(root)
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	if len(names) == 0 {
+		return true
+	}
+	if snapshots, err := listDataEntries(filepath.Join(root, snapshotsName)); err != nil || len(snapshots) > 0 {
+		return false
+	}
+	return len(names) == 1 || slices.Equal(names, []string{lockName, snapshotsName}) ||
+		slices.Equal(names, []string{lockName, lfsName, snapshotsName})
 }
 
 // listDataEntries is os.ReadDir without lost+found, which the root of a new file system has.
@@ -112,19 +154,29 @@ func listDataEntries(directory string) ([]os.DirEntry, error) {
 	return slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == "lost+found" }), err
 }
 
-func downloadState(ctx context.Context, server client.Config, file *os.File, store *state.Store) error {
+// downloadState writes the cluster's state to file, and loads it into store.
+func downloadState(ctx context.Context, server client.Config, file *os.File, store *state.Store) (candidate, error) {
 	connection, err := client.New(server)
 	if err != nil {
-		return err
+		return candidate{}, err
 	}
 	body, err := connection.OpenBackupState(ctx)
 	if err != nil {
-		return err
+		return candidate{}, err
 	}
 	defer body.Close()
 	size, err := io.Copy(file, body)
 	if err != nil {
-		return err
+		return candidate{}, err
 	}
-	return store.Restore(io.NewSectionReader(file, 0, size), 0)
+	position, err := state.ReadSnapshotPosition(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return candidate{}, err
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return candidate{}, err
+	}
+	cluster := candidate{clusterIDs: body.ClusterIDs, endpoint: endpoint{host, body.ReplicaURL}, position: position, store: store}
+	return cluster, store.Restore(io.NewSectionReader(file, 0, size), 0)
 }

@@ -7,6 +7,7 @@
 //	git/                         one bare repository per repository
 //	lfs/                         the LFS objects
 //	purged.json                  the tombstones of purged LFS objects
+//	causal-backup.json           the cluster that the directory belongs to
 //
 // All snapshots share the objects, so a backup copies only new ones. A snapshot
 // gets its final name only after every object that it refers to is durable or
@@ -20,8 +21,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -33,6 +32,7 @@ const (
 	lockName       = "LOCK"
 	gitName        = "git"
 	lfsName        = "lfs"
+	scratchName    = "scratch"
 	snapshotsName  = "snapshots"
 	snapshotSuffix = ".state"
 	// snapshotTimeLayout makes names sort by time.
@@ -55,12 +55,16 @@ type Summary struct {
 	LostRefs       []LostRef
 	// RevivedLFSObjects are live in the cluster, but purged in the backup directory, which keeps no copy of them.
 	RevivedLFSObjects []Tombstone
+	// PurgedHeads are the files that a restored cluster cannot serve, because of a purge after its snapshot.
+	PurgedHeads []PurgedHead
 	// GitFailures are the known causes of LostRefs.
 	GitFailures []error
 }
 
 // HasLosses reports whether the destination lacks an object that the snapshot refers to.
-func (s Summary) HasLosses() bool { return len(s.LostLFSObjects)+len(s.LostRefs) > 0 }
+func (s Summary) HasLosses() bool {
+	return len(s.LostLFSObjects)+len(s.LostRefs)+len(s.RevivedLFSObjects) > 0
+}
 
 // LostObject names an LFS object of a repository.
 type LostObject struct {
@@ -83,6 +87,8 @@ type stores struct {
 	deferredLFS *blobstore.DirectoryReader
 	// scrub selects the stored LFS objects that a copy to these stores verifies, and replaces if they are corrupt.
 	scrub scrubWindow
+	// isBackup makes a copy to these stores add the accepted commits that only a lost tip reaches.
+	isBackup bool
 }
 
 // useDirectory locks a backup directory and calls use with its objects.
@@ -100,7 +106,7 @@ func useDirectory(root string, use func(stores) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(stores{git: git, lfs: lfs}), git.Close())
+	return errors.Join(use(stores{git: git, lfs: lfs, isBackup: true}), git.Close())
 }
 
 // readDirectory calls read while no backup writes to root, which may be on a read-only file system.
@@ -112,26 +118,4 @@ func readDirectory(root string, read func() error) error {
 	}
 	defer lock.Close()
 	return read()
-}
-
-// getNewestSnapshotTime returns the zero time for a name that is not a time.
-func getNewestSnapshotTime(root string) (newest time.Time, hasSnapshot bool) {
-	names, _ := listSnapshots(root)
-	if len(names) == 0 {
-		return time.Time{}, false
-	}
-	newest, _ = time.Parse(snapshotTimeLayout, strings.TrimSuffix(names[len(names)-1], snapshotSuffix))
-	return newest, true
-}
-
-// listSnapshots returns the names of the complete snapshots, oldest first.
-func listSnapshots(root string) ([]string, error) {
-	entries, err := os.ReadDir(filepath.Join(root, snapshotsName))
-	var names []string
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == snapshotSuffix {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
 }

@@ -45,16 +45,10 @@ func restoreIntactHistory(ctx context.Context, store *state.Store, source direct
 // listUncopiedTips returns the tips of the commits that view names, source has and destination lacks.
 func listUncopiedTips(view *state.View, source directorySource, destination *gitstore.Repository) ([]oid.ID, error) {
 	isTip := map[oid.ID]bool{}
-	addIfUncopied := func(commit oid.ID) {
+	for _, commit := range listAcceptedCommits(view, source.name) {
 		if source.git.HasObject(commit) && !destination.HasObject(commit) {
 			isTip[commit] = true
 		}
-	}
-	for commit := range view.ScanMemberCommits(source.name) {
-		addIfUncopied(commit)
-	}
-	for scope := range state.RepositoryKeys(source.name).Scopes().Scan(view) {
-		addIfUncopied(scope.Base)
 	}
 	for _, commit := range slices.Collect(maps.Keys(isTip)) {
 		parents, err := source.git.GetParents(commit)
@@ -66,4 +60,15 @@ func listUncopiedTips(view *state.View, source directorySource, destination *git
 		}
 	}
 	return slices.Collect(maps.Keys(isTip)), nil
+}
+
+// listAcceptedCommits returns the commits that a push brought into a scope of repository, or at which a scope starts.
+func listAcceptedCommits(view *state.View, repository string) []oid.ID {
+	commits := slices.Collect(view.ScanMemberCommits(repository))
+	for scope := range state.RepositoryKeys(repository).Scopes().Scan(view) {
+		if !scope.Base.IsZero() {
+			commits = append(commits, scope.Base)
+		}
+	}
+	return commits
 }

@@ -54,21 +54,16 @@ type RestoreOptions struct {
 func Restore(
 	ctx context.Context, root string, settings *config.Config, members []consensus.Member, options RestoreOptions,
 ) (Summary, error) {
-	snapshot := options.Snapshot
-	names, err := listSnapshots(root)
-	switch {
-	case len(names) == 0:
-		return Summary{}, errors.Join(fmt.Errorf("%s holds no complete backup", root), err)
-	case snapshot == "":
-		snapshot = names[len(names)-1]
-	case !slices.Contains(names, snapshot):
-		return Summary{}, fmt.Errorf("%s has no snapshot %q; its newest is %s", root, snapshot, names[len(names)-1])
+	snapshot, unverified, err := selectSnapshot(root, options.Snapshot)
+	if err != nil {
+		return Summary{}, err
 	}
 	if !slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Name == settings.Name }) {
 		return Summary{}, fmt.Errorf("replica %s is not among the voters of the new cluster", settings.Name)
 	}
 	summary := Summary{Snapshot: snapshot}
-	err = readDirectory(root, func() error { return restoreJob{root, settings, options, &summary}.fillDataDirectory(ctx) })
+	job := restoreJob{root, settings, options, &summary, unverified}
+	err = readDirectory(root, func() error { return job.fillDataDirectory(ctx) })
 	if err != nil {
 		return summary, err
 	}
@@ -82,6 +77,8 @@ type restoreJob struct {
 	settings *config.Config
 	options  RestoreOptions
 	summary  *Summary
+	// unverified is the result of selectSnapshot.
+	unverified []snapshotFile
 }
 
 // fillDataDirectory stages the state, and moves it into place only if the restore is complete.
@@ -176,15 +173,10 @@ func (j restoreJob) copySnapshot(ctx context.Context, stateDirectory, gitDirecto
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	file, err := os.Open(filepath.Join(j.root, snapshotsName, j.summary.Snapshot))
-	if err != nil {
+	if err := loadSnapshot(j.root, j.summary.Snapshot, store, uint64(time.Now().Unix())); err != nil {
 		return err
 	}
-	defer file.Close()
-	if err := store.Restore(file, uint64(time.Now().Unix())); err != nil {
-		return fmt.Errorf("restore %s: %w\nIf that file is damaged, choose another with --snapshot", file.Name(), err)
-	}
-	if err := restoreTombstones(j.root, store); err != nil {
+	if err := checkAncestors(store, j.summary.Snapshot, j.unverified); err != nil {
 		return err
 	}
 	if err := j.restoreObjects(ctx, store, gitDirectory, lfs); err != nil {
@@ -219,6 +211,10 @@ func (j restoreJob) recordPendingRestore(store *state.Store) error {
 }
 
 func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitDirectory string, lfs blobstore.Store) (err error) {
+	tombstones, err := restoreTombstones(j.root, store)
+	if err != nil {
+		return err
+	}
 	backupLFS, err := blobstore.OpenDirectoryReader(filepath.Join(j.root, lfsName))
 	if err != nil {
 		return err
@@ -245,7 +241,11 @@ func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitD
 	if j.options.DefersLFS {
 		destination.deferredLFS = backupLFS
 	}
-	if err := copyObjects(ctx, store, openSource, destination, j.summary); err != nil || len(j.summary.LostRefs) == 0 {
+	if err := copyObjects(ctx, store, openSource, destination, j.summary); err != nil {
+		return err
+	}
+	j.summary.PurgedHeads, err = listPurgedHeads(ctx, store, git, tombstones)
+	if err != nil || len(j.summary.LostRefs) == 0 {
 		return err
 	}
 	for _, opened := range sources {

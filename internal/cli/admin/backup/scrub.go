@@ -15,15 +15,23 @@ const scrubCycle = 32 * 24 * time.Hour
 // scrubWindow selects the stored objects that one backup verifies. Each object is due once per
 // scrubCycle, at a time that its id gives, so daily backups each read a thirty-second of the LFS objects.
 // The zero value selects nothing, and a zero start alone selects everything.
-type scrubWindow struct{ start, end time.Time }
+type scrubWindow struct {
+	start, end time.Time
+	// startsAtWrite replaces start with the time at which each object was written.
+	startsAtWrite bool
+}
 
-// newScrubWindow returns the time since the newest snapshot in root.
+// newScrubWindow returns the time since the newest snapshot in root. There is none after an interrupted first
+// backup, and after an operator has deleted or renamed all.
 func newScrubWindow(root string, now time.Time) scrubWindow {
-	start, hasSnapshot := getNewestSnapshotTime(root)
-	if !hasSnapshot {
-		return scrubWindow{} // The directory has only what an interrupted backup just verified.
+	window := scrubWindow{end: now, startsAtWrite: true}
+	names, _ := listSnapshots(root) // prepareDirectory has created the directory, and a failure only widens the window.
+	for _, name := range names {
+		if start, isTime := parseSnapshotTime(name); isTime && !start.After(now) {
+			window = scrubWindow{start: start, end: now}
+		}
 	}
-	return scrubWindow{start: start, end: now}
+	return window
 }
 
 // isDue reports whether the window includes the time of the objects whose id starts with firstByte.
@@ -38,7 +46,11 @@ func (j copyJob) hasValidCopy(ctx context.Context, object blobstore.Object, isSu
 	if err != nil || info.Object != object {
 		return false, nil // The copy that follows reports a store that fails.
 	}
-	if !isSuspect && !j.destination.scrub.isDue(object.ID[0]) {
+	window := j.destination.scrub
+	if window.startsAtWrite {
+		window.start = info.ModifiedAt
+	}
+	if !isSuspect && !window.isDue(object.ID[0]) {
 		return true, nil
 	}
 	content, _, err := j.destination.lfs.Open(ctx, j.repository, object.ID)

@@ -104,24 +104,29 @@ func writeTombstones(root string, tombstones []Tombstone) error {
 	return durable.SyncPaths(root)
 }
 
-// restoreTombstones adds to store the purges that root has seen since its snapshot.
-func restoreTombstones(root string, store *state.Store) error {
+// restoreTombstones adds to store the purges that root has seen since its snapshot, and returns those of its repositories.
+func restoreTombstones(root string, store *state.Store) (added []Tombstone, _ error) {
 	const batchSize = 10_000
 	tombstones, err := readTombstones(root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for batch := range slices.Chunk(tombstones, batchSize) {
 		err := store.EditInitialState(func(txn *state.Txn) {
 			for _, purged := range batch {
-				if keys := state.RepositoryKeys(purged.Repository); keys.Tombstone(purged.ID).GetVersion(txn) == 0 {
-					keys.WriteTombstone(txn, state.Tombstone{OID: purged.ID, Size: purged.Size, Actor: purged.Actor, Reason: purged.Reason, Time: purged.Time})
+				keys := state.RepositoryKeys(purged.Repository)
+				if keys.Tombstone(purged.ID).GetVersion(txn) != 0 {
+					continue
+				}
+				keys.WriteTombstone(txn, state.Tombstone{OID: purged.ID, Size: purged.Size, Actor: purged.Actor, Reason: purged.Reason, Time: purged.Time})
+				if keys.Settings().GetVersion(txn) != 0 {
+					added = append(added, purged)
 				}
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return added, nil
 }

@@ -36,7 +36,8 @@ func TestAPurgeDuringABackupIsNoLossAndAppliesToItsSnapshot(t *testing.T) {
 	require.NoError(t, recordPurges(t.Context(), root, snapshot, lfs, &summary))
 	require.Len(t, summary.RevivedLFSObjects, 1)
 
-	require.NoError(t, restoreTombstones(root, snapshot))
+	_, err = restoreTombstones(root, snapshot)
+	require.NoError(t, err)
 	require.NoError(t, snapshot.Read(func(view *state.View) error {
 		_, isPurged := keys.FindTombstone(view, object.ID)
 		require.True(t, isPurged)
@@ -44,5 +45,6 @@ func TestAPurgeDuringABackupIsNoLossAndAppliesToItsSnapshot(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, os.WriteFile(filepath.Join(root, tombstonesName), []byte("[{"), 0o600))
-	require.ErrorContains(t, restoreTombstones(root, snapshot), tombstonesName)
+	_, err = restoreTombstones(root, snapshot)
+	require.ErrorContains(t, err, tombstonesName)
 }
