@@ -40,7 +40,11 @@ func HashFile(ctx context.Context, path string, progress io.Writer) (CleanedFile
 	})
 }
 
-// AddFile is HashFile, and stores the file's content in the same pass.
+// syncFile is a variable so that a test can observe it.
+var syncFile = (*os.File).Sync
+
+// AddFile is HashFile, and stores the file's content in the same pass. The object is synced before it gets its name,
+// because the caller commits its pointer, and may then replace the working file, which is the only other copy.
 func (s Store) AddFile(ctx context.Context, path string, progress io.Writer) (CleanedFile, error) {
 	temporary, err := s.createTemporaryFile()
 	if err != nil {
@@ -51,7 +55,11 @@ func (s Store) AddFile(ctx context.Context, path string, progress io.Writer) (Cl
 		// The hash is of the copy, so not even a save that leaves the stat data unchanged can corrupt the store.
 		return hashContent(ctx, &copyingReader{source: file, destination: temporary, readFrom: temporary}, size, progress)
 	})
-	if err := errors.Join(err, temporary.Close()); err != nil || cleaned.IsPlaceholder || cleaned.Pointer.Size == 0 {
+	isObject := err == nil && !cleaned.IsPlaceholder && cleaned.Pointer.Size > 0
+	if isObject {
+		err = syncFile(temporary)
+	}
+	if err := errors.Join(err, temporary.Close()); err != nil || !isObject {
 		return cleaned, err
 	}
 	return cleaned, s.moveIntoStore(temporary.Name(), cleaned.Pointer)
