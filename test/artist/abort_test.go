@@ -52,7 +52,7 @@ func TestAdvisedAbortKeepsUncommittedEdits(t *testing.T) {
 			bob.expectFile("Maps/readme.txt", "edited\n")
 			bob.expectFile(notes, "by bob\n")
 			bob.expectFile(docks, "docks v0")
-			bob.expectChanges("MM "+harbor, "AM "+intendedMap, "A  "+stagedMap, " M Maps/readme.txt", "D  "+crate, "?? "+untrackedMap)
+			bob.expectChanges("MM "+harbor, " A "+intendedMap, "A  "+stagedMap, " M Maps/readme.txt", "D  "+crate, "?? "+untrackedMap)
 			require.Equal(t, "main", bob.RunGit("branch", "--show-current"))
 			require.Empty(t, bob.RunGit("stash", "list"))
 		})

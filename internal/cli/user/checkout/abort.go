@@ -1,18 +1,14 @@
 package checkout
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
-	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
@@ -40,79 +36,92 @@ type uncommittedEdit struct {
 	base, staged, working trees.File
 	// isUncertain reports that the operation may have made the change, so it belongs in the stash.
 	isUncertain bool
+	// mayHaveDroppedContent reports an edit that working may not show, because a clean filter drops it.
+	mayHaveDroppedContent bool
 }
 
 // StashedEdits are the edits that AbortOperation could not leave in the working tree.
 type StashedEdits struct {
 	Stash oid.ID
 	Paths []string
-	// Autostash is the stash of merge.autoStash, if it could not be applied.
+	// Autostash is the stash of merge.autoStash or rebase.autoStash, if it could not be applied.
 	Autostash oid.ID
 }
 
-// AbortOperation cancels the unfinished Git operation, and keeps the uncommitted edits that Git's own abort
-// would reset. An edit of a version that the abort removes goes to a new stash. Only the resolutions of
-// conflicts in text files are discarded. If it is interrupted, all edits are in the stash.
+// AbortOperation cancels the unfinished Git operation, and keeps the uncommitted edits that Git's own abort would reset.
+// An edit of a version that the abort removes goes to a new stash. Only the resolutions of conflicts in text files are
+// discarded. It changes all files or none, like an update, and Git only ends the operation. It returns an
+// *UntrackedCollisionError or, for a file that is saved meanwhile, a *BlockedError.
 func AbortOperation(ctx context.Context, repo *gitrepo.Repository) (StashedEdits, error) {
-	operation, head, autostash := GetAbortableOperation(repo), repo.Head, repo.ReadPseudoRef(gitrepo.AutostashRefName)
-	if err := checkSequenceHead(repo, operation); err != nil {
-		return StashedEdits{}, err
-	}
-	isUnstaged, err := listPathsResetByAbort(ctx, repo, operation)
+	target, err := findAbortTarget(ctx, repo)
 	if err != nil {
 		return StashedEdits{}, err
 	}
-	edits, err := listUncommittedEdits(ctx, repo, isUnstaged)
-	if err == nil {
-		edits, err = addCommittedEdits(ctx, repo, edits)
-	}
+	plan, err := planAbort(ctx, repo, target)
 	if err != nil {
 		return StashedEdits{}, err
 	}
+	stashed, err := stashDisplacedEdits(ctx, repo, plan, "Edits of versions from a canceled git "+target.operation)
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	// A rebase has left its branch at the target, so the write only locks HEAD.
+	plan.write.newHead = target.commit
+	if target.operation == "rebase" {
+		plan.write.newHead = repo.Head
+	}
+	plan.write.finish = func() error { return endOperation(context.WithoutCancel(ctx), repo, target) }
+	err = applyWrite(ctx, repo, plan.write)
 	ctx = context.WithoutCancel(ctx)
-	backup, err := stashEdits(ctx, repo, head, edits, "All uncommitted edits during a git "+operation)
-	if err != nil {
-		return StashedEdits{}, err
+	if err != nil && !HasUnfinishedWrite(repo) {
+		return StashedEdits{}, errors.Join(explainBlockedAbort(repo, plan.write, err), dropStash(ctx, repo, stashed.Stash))
 	}
-	displaced, err := abortAndRestoreEdits(ctx, repo, operation, isUnstaged, edits)
-	if err != nil && len(edits) > 0 {
-		err = advice.AddRemedy(err, advice.NewRemedy("Your uncommitted edits are saved. Get them back", advice.Run("git stash apply", backup.Stash.String())))
+	if err != nil || target.autostash.IsZero() {
+		return stashed, explainBlockedAbort(repo, plan.write, err)
 	}
-	if err != nil {
-		return StashedEdits{}, err
+	isApplied, err := applyAutostash(ctx, repo, target.autostash)
+	if !isApplied {
+		stashed.Autostash = target.autostash
+		err = errors.Join(err, moveStashToTop(ctx, repo, stashed.Stash))
 	}
-	stashed, err := stashEdits(ctx, repo, head, displaced, "Edits of versions from a canceled git "+operation)
-	if err != nil {
-		return StashedEdits{}, err
-	}
-	index, err := findStash(ctx, repo, autostash)
-	if index >= 0 {
-		stashed.Autostash = autostash
-	}
-	return stashed, cmp.Or(err, dropStash(ctx, repo, backup.Stash))
+	return stashed, err
 }
 
-// ErrHeadMoved reports that the abort of a cherry-pick or revert of several commits would drop other work.
-var ErrHeadMoved = errors.New("HEAD has moved since the operation stopped")
+// UntrackedCollisionError reports files that an abort would delete, and that it cannot stash: ignored ones, those
+// of a submodule, and untracked ones that are above or below a file that it writes.
+type UntrackedCollisionError struct{ Paths []string }
 
-// checkSequenceHead returns ErrHeadMoved after any move of HEAD, for which Git's abort would keep the finished steps and
-// report success. Git records nothing that distinguishes a commit that concludes a step from an unrelated one.
-func checkSequenceHead(repo *gitrepo.Repository, operation string) error {
-	stoppedAt := cmp.Or(readStateIDs(repo, "sequencer/abort-safety")...)
-	if stoppedAt.IsZero() || stoppedAt == repo.Head || (operation != "cherry-pick" && operation != "revert") {
-		return nil
-	}
-	return ErrHeadMoved
+func (e *UntrackedCollisionError) Error() string {
+	return fmt.Sprintf("the abort would delete the untracked files %q", e.Paths)
 }
 
-// listPathsResetByAbort returns the changed paths that Git's abort of operation may overwrite or stop at,
+// explainBlockedAbort returns an *UntrackedCollisionError in place of cause if untracked files have blocked write.
+func explainBlockedAbort(repo *gitrepo.Repository, write treeWrite, cause error) error {
+	blocked, isBlocked := errors.AsType[*BlockedError](cause)
+	if !isBlocked {
+		return cause
+	}
+	paths := blocked.Paths
+	if blocked.IsDirectory {
+		var err error
+		if paths, err = snapshot.ListRestoreObstacles(repo, []snapshot.Change{{Path: paths[0]}}); err != nil {
+			return err
+		}
+	}
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		_, isStored := write.stored.Snapshot[path]
+		return isStored || write.index.Find(path).Mode != 0
+	})
+	if len(paths) == 0 {
+		return cause
+	}
+	return &UntrackedCollisionError{Paths: paths}
+}
+
+// listPathsResetByAbort returns the changed paths that a return to target may overwrite,
 // and for each whether the file differs from the index.
-func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operation string) (map[string]bool, error) {
+func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, target abortTarget) (map[string]bool, error) {
 	changes, err := snapshot.ListChanges(ctx, repo)
-	if err != nil {
-		return nil, err
-	}
-	target, err := repo.ResolveCommit(ctx, "refs/heads/"+repo.GetOperationBranch())
 	if err != nil {
 		return nil, err
 	}
@@ -126,85 +135,29 @@ func listPathsResetByAbort(ctx context.Context, repo *gitrepo.Repository, operat
 	}
 	isMoved := pathspec.MatchFiles(moves.ListConnected(func(string) bool { return true }))
 	isUnstaged := map[string]bool{}
-	var untrackedPaths []string
+	isMerge := target.operation == "merge" || target.operation == squashOperation
 	for _, change := range changes {
-		versions, err := repo.Trees.LookUpVersions(change.Path, repo.Head, cmp.Or(target, repo.Head))
+		versions, err := repo.Trees.LookUpVersions(change.Path, repo.Head, target.commit)
 		if err != nil {
 			return nil, err
 		}
-		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
-		if change.IsStaged || index.Find(change.Path).IntentToAdd || isMoved(change.Path) || (operation != "merge" && operation != squashOperation && !isUntracked) {
+		// Git lists a nested repository as a directory.
+		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent() || strings.HasSuffix(change.Path, "/")
+		if change.IsStaged || index.Find(change.Path).IntentToAdd || isMoved(change.Path) || !isMerge && !isUntracked {
 			isUnstaged[change.Path] = isUnstaged[change.Path] || change.IsUnstaged
-		} else if isUntracked {
-			untrackedPaths = append(untrackedPaths, change.Path)
 		}
 	}
-	return isUnstaged, checkUntrackedPaths(repo, untrackedPaths, cmp.Or(target, repo.Head), isUnstaged)
+	return isUnstaged, nil
 }
 
-// UntrackedCollisionError reports untracked files that an abort would delete to put a file in place of a directory, or the reverse.
-type UntrackedCollisionError struct{ Paths []string }
-
-func (e *UntrackedCollisionError) Error() string {
-	return fmt.Sprintf("the abort would delete the untracked files %q", e.Paths)
-}
-
-// checkUntrackedPaths returns an UntrackedCollisionError for those of untrackedPaths that collide with a file that an abort to
-// the commit target writes. Git's own check misses them in a sparse checkout. isUnstaged is the result of listPathsResetByAbort.
-func checkUntrackedPaths(repo *gitrepo.Repository, untrackedPaths []string, target oid.ID, isUnstaged map[string]bool) error {
-	if len(untrackedPaths) == 0 {
-		return nil
-	}
-	if operation := repo.GetOperationInProgress(); operation == "cherry-pick" || operation == "revert" {
-		target = cmp.Or(cmp.Or(readStateIDs(repo, "sequencer/head")...), target)
-	}
-	paths, err := repo.Trees.ListDifferentPaths(repo.Head, target)
-	if err != nil {
-		return err
-	}
-	written, err := repo.Trees.LookUpFiles(target, slices.AppendSeq(paths, maps.Keys(isUnstaged)))
-	if err != nil {
-		return err
-	}
-	isFile, isDirectory := map[string]bool{}, map[string]bool{}
-	for _, file := range slices.DeleteFunc(written, func(file trees.File) bool { return !file.Mode.IsBlob() }) {
-		isFile[file.Path] = true
-		for directory := gitrepo.GetParent(file.Path); directory != ""; directory = gitrepo.GetParent(directory) {
-			isDirectory[directory] = true
-		}
-	}
-	var collidingPaths []string
-	for _, path := range untrackedPaths {
-		isColliding := isDirectory[path]
-		for directory := gitrepo.GetParent(path); directory != ""; directory = gitrepo.GetParent(directory) {
-			isColliding = isColliding || isFile[directory]
-		}
-		if isColliding {
-			collidingPaths = append(collidingPaths, path)
-		}
-	}
-	if len(collidingPaths) > 0 {
-		return &UntrackedCollisionError{Paths: collidingPaths}
-	}
-	return nil
-}
-
-// listUncommittedEdits returns the edits among the keys of isUnstaged, and stores their content.
-func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, isUnstaged map[string]bool) ([]uncommittedEdit, error) {
-	paths := slices.Sorted(maps.Keys(isUnstaged))
+// listUncommittedEdits returns the edits among inventory, which has the keys of isUnstaged.
+func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, inventory snapshot.Inventory, isUnstaged map[string]bool) ([]uncommittedEdit, error) {
+	paths := snapshot.ListFilePaths(inventory.ListWorkingFiles())
 	result, err := computeOperationResult(ctx, repo)
 	if err != nil {
 		return nil, err
 	}
 	unmerged, err := snapshot.ListUnmerged(repo)
-	if err != nil {
-		return nil, err
-	}
-	staged, err := snapshot.ReadStagedFiles(repo, paths)
-	if err != nil {
-		return nil, err
-	}
-	working, err := snapshot.ReadWorkingFiles(ctx, repo, paths, true)
 	if err != nil {
 		return nil, err
 	}
@@ -218,8 +171,12 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, isUnsta
 	}
 	var edits []uncommittedEdit
 	isDeletedConflict := map[string]bool{}
-	for index, path := range paths {
-		edit := uncommittedEdit{staged: staged[index], working: working[index]}
+	for _, local := range inventory.Files {
+		path := local.Working.Path
+		edit := uncommittedEdit{staged: local.Staged, working: local.Working, mayHaveDroppedContent: local.MayHaveDroppedContent}
+		if edit.staged.Path != path {
+			edit.staged = trees.File{Path: path} // The inventory gives a new spelling the version of the old one.
+		}
 		if !isUnstaged[path] && !repo.IsOnDisk(path) {
 			edit.working = edit.staged // Outside a sparse checkout, it is not on disk.
 		}
@@ -233,7 +190,7 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, isUnsta
 		isConflict := isUnmerged || strings.Contains(resolved, "\t"+path+"\x00")
 		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(repo, path)
 		if edit, isEdit := completeEdit(repo, edit, isUnmerged, isConflict, isText); isEdit {
-			edit.isUncertain = edit.isUncertain || (result.isPartial && (isConflict || edit.staged.ID != edit.base.ID))
+			edit.isUncertain = edit.isUncertain || (result.isPartial && (isConflict || edit.staged != edit.base))
 			edits = append(edits, edit)
 			if isConflict && edit.staged.IsAbsent() && edit.working.IsAbsent() {
 				isDeletedConflict[path] = true
@@ -287,10 +244,10 @@ func completeEdit(repo *gitrepo.Repository, edit uncommittedEdit, isUnmerged, is
 	if isUnmerged {
 		edit.staged = edit.base
 	}
-	if edit.staged.Mode.IsRegular() && edit.working.Mode.IsRegular() {
+	if isUnmerged && edit.staged.Mode.IsRegular() && edit.working.Mode.IsRegular() {
 		edit.working.Mode = edit.staged.Mode
 	}
-	return edit, edit.staged.ID != edit.base.ID || edit.working.ID != edit.base.ID
+	return edit, edit.staged != edit.base || edit.working != edit.base || edit.mayHaveDroppedContent
 }
 
 // findEditBase returns the version of path that result has left on disk, or the incoming one if the user has staged that.
@@ -320,177 +277,6 @@ func addCommittedEdits(ctx context.Context, repo *gitrepo.Repository, edits []un
 	return edits, err
 }
 
-// findDisplacedPaths returns the paths of the edits whose base HEAD lacks, and of the other ends of their moves.
-func findDisplacedPaths(ctx context.Context, repo *gitrepo.Repository, edits []uncommittedEdit) (map[string]bool, error) {
-	committed, err := repo.Trees.LookUpFiles(repo.Head, listEditPaths(edits))
-	if err != nil {
-		return nil, err
-	}
-	isDisplaced := map[string]bool{}
-	for index, edit := range edits {
-		isDisplaced[edit.working.Path] = edit.isUncertain || committed[index].ID != edit.base.ID
-	}
-	moves, err := listEditMoves(ctx, repo, edits)
-	for _, path := range moves.ListConnected(func(path string) bool { return isDisplaced[path] }) {
-		isDisplaced[path] = true
-	}
-	return isDisplaced, err
-}
-
-// abortAndRestoreEdits runs Git's abort, and writes each edit back whose base HEAD then has. It returns
-// the other edits, and the earlier saves that it has replaced.
-func abortAndRestoreEdits(
-	ctx context.Context, repo *gitrepo.Repository, operation string, isUnstaged map[string]bool, edits []uncommittedEdit,
-) (displaced []uncommittedEdit, err error) {
-	// Git refuses to abort while a file that it must reset differs from the index.
-	unstagedPaths := slices.DeleteFunc(slices.Sorted(maps.Keys(isUnstaged)), func(path string) bool { return !isUnstaged[path] })
-	if err := StagePaths(ctx, repo, unstagedPaths); err != nil {
-		return nil, err
-	}
-	branch := repo.GetOperationBranch()
-	savedDirectory, err := os.MkdirTemp(repo.GitDirectory, "causal-abort-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(savedDirectory)
-	savedPaths, err := saveWorkingFiles(repo, savedDirectory, listEditPaths(edits))
-	if err == nil {
-		err = repo.Git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh") // A new link changes the ctime.
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := runGitAbort(ctx, repo, operation); err != nil {
-		return nil, err
-	}
-	repo.Branch = branch
-	if repo.Head, err = repo.ResolveCommit(ctx, "HEAD"); err != nil {
-		return nil, err
-	}
-	current, err := snapshot.ReadInventory(ctx, repo, listEditPaths(edits), true)
-	if err != nil {
-		return nil, err
-	}
-	isDisplaced, err := findDisplacedPaths(ctx, repo, edits)
-	if err != nil {
-		return nil, err
-	}
-	var working, staged []trees.File
-	for index, edit := range edits {
-		if isDisplaced[edit.working.Path] {
-			displaced = append(displaced, edit)
-			continue
-		}
-		// Git has applied an autostash, which is an earlier save.
-		if earlier := current.Files[index].Working; earlier.ID != edit.base.ID && earlier.ID != edit.working.ID {
-			displaced = append(displaced, uncommittedEdit{base: edit.base, staged: edit.base, working: earlier})
-		}
-		working = append(working, edit.working)
-		staged = append(staged, trees.File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})
-	}
-	if len(working) == 0 {
-		return displaced, nil
-	}
-	return displaced, restoreSavedFiles(ctx, repo, working, staged, savedPaths, current.Snapshot)
-}
-
-// runGitAbort runs Git's abort of operation. For a squash, it runs the steps of "git merge --abort".
-func runGitAbort(ctx context.Context, repo *gitrepo.Repository, operation string) error {
-	// With recursion, Git would also reset the edits in a submodule.
-	git := repo.Git.WithSetting("submodule.recurse", "false")
-	if operation != squashOperation {
-		return git.Run(ctx, operation, "--abort")
-	}
-	autostash := repo.ReadPseudoRef(gitrepo.AutostashRefName)
-	if err := git.Run(ctx, "reset", "--merge"); err != nil || autostash.IsZero() {
-		return err
-	}
-	// The reset has added autostash to the stash list, where it stays if a later edit blocks it.
-	if git.Run(ctx, "stash", "apply", "--quiet", autostash.String()) == nil {
-		return dropStash(ctx, repo, autostash)
-	}
-	return nil
-}
-
-// saveWorkingFiles links or copies those of paths that are on disk into directory, and returns the new location of each.
-func saveWorkingFiles(repo *gitrepo.Repository, directory string, paths []string) (map[string]string, error) {
-	savedPaths := map[string]string{}
-	for index, path := range paths {
-		if !repo.IsOnDisk(path) {
-			continue
-		}
-		source, destination := repo.GetAbsolutePath(path), filepath.Join(directory, strconv.Itoa(index))
-		// On some systems, a hard link follows a symbolic one.
-		if _, linkError := os.Readlink(source); linkError == nil || os.Link(source, destination) != nil {
-			if err := copyFile(source, destination, 0); err != nil {
-				return nil, err
-			}
-		}
-		savedPaths[path] = destination
-	}
-	return savedPaths, nil
-}
-
-// restoreSavedFiles puts working on disk and staged in the index. It uses the files of saveWorkingFiles,
-// because a checkout under other attributes or settings can write an LFS pointer, or other line ends.
-func restoreSavedFiles(ctx context.Context, repo *gitrepo.Repository, working, staged []trees.File, savedPaths map[string]string, states snapshot.FileStates) error {
-	write := treeWrite{states: states, files: working, sourcePaths: savedPaths}
-	for _, file := range staged {
-		write.entries = append(write.entries, snapshot.NewEntry(file))
-	}
-	if err := applyWrite(ctx, repo, write); err != nil {
-		return err
-	}
-	return MakeWritable(ctx, repo, snapshot.ListFilePaths(working))
-}
-
 func listEditPaths(edits []uncommittedEdit) []string {
 	return sliceutil.MapSlice(edits, func(edit uncommittedEdit) string { return edit.working.Path })
-}
-
-// stashEdits adds a stash of edits, if there are any, without changing a file. Its first parent is
-// head with the edits' bases, so that applying it over another version is a conflict.
-func stashEdits(ctx context.Context, repo *gitrepo.Repository, head oid.ID, edits []uncommittedEdit, message string) (StashedEdits, error) {
-	if len(edits) == 0 {
-		return StashedEdits{}, nil
-	}
-	var bases, staged, working []trees.File
-	for _, edit := range edits {
-		bases, staged, working = append(bases, edit.base), append(staged, edit.staged), append(working, edit.working)
-	}
-	headTree, err := repo.Trees.GetRoot(head)
-	commitFiles := func(files []trees.File, parents ...oid.ID) (commit oid.ID) {
-		var tree oid.ID
-		if err == nil {
-			tree, err = repo.Trees.ReplaceFiles(headTree, files)
-		}
-		if err == nil {
-			commit, err = repo.GetCommitWriter().CreateUnsigned(ctx, tree, message, parents...)
-		}
-		return commit
-	}
-	base := commitFiles(bases, head)
-	stash := commitFiles(working, base, commitFiles(staged, base))
-	if err != nil {
-		return StashedEdits{}, err
-	}
-	return StashedEdits{Stash: stash, Paths: listEditPaths(edits)}, repo.Git.Run(ctx, "stash", "store", "--message", message, stash.String())
-}
-
-// findStash returns the index of stash in the stash list, or -1.
-func findStash(ctx context.Context, repo *gitrepo.Repository, stash oid.ID) (int, error) {
-	if stash.IsZero() {
-		return -1, nil
-	}
-	output, err := repo.Git.Read(ctx, "stash", "list", "--no-show-signature", "--format=%H")
-	return slices.Index(strings.Fields(output), stash.String()), err
-}
-
-// dropStash removes the entry for stash, if there is one.
-func dropStash(ctx context.Context, repo *gitrepo.Repository, stash oid.ID) error {
-	index, err := findStash(ctx, repo, stash)
-	if err != nil || index < 0 {
-		return err
-	}
-	return repo.Git.Run(ctx, "stash", "drop", "--quiet", fmt.Sprintf("stash@{%d}", index))
 }

@@ -7,6 +7,7 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ type treeWrite struct {
 	entries []gitindex.Entry
 	// files are written to the working tree, or removed from it if they are absent.
 	files []trees.File
-	// states is from before the caller's check for local changes. A file that was saved since then blocks the write.
-	states snapshot.FileStates
+	// stored has the uncommitted versions that the caller has stored. Any other one blocks the write, see checkReplacedFiles.
+	stored snapshot.Inventory
 	// tree has the new versions. It is zero if the index has them already.
 	tree oid.ID
 
@@ -41,7 +42,7 @@ type treeWrite struct {
 	inheritsMode bool
 	// needsContent makes the write fail where the user's settings would write a placeholder.
 	needsContent bool
-	// isWhole marks the update of the whole tree, which ends the records of earlier conflicts.
+	// isWhole marks the update of the whole tree, which ends all conflicts and their records.
 	isWhole bool
 	// newHead, unless it is zero, becomes the commit of the current branch.
 	newHead oid.ID
@@ -53,6 +54,9 @@ type treeWrite struct {
 func (w *treeWrite) addFile(file trees.File) {
 	w.files, w.entries = append(w.files, file), append(w.entries, snapshot.NewEntry(file))
 }
+
+// injectFault precedes each step of a write. Only tests replace it, to save a file there, or to fail or kill the step.
+var injectFault = func(*gitrepo.Repository) error { return nil }
 
 // applyWrite changes all of the files, the index and the branch, or none of them. It returns a *BlockedError if a file is in the way.
 func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) (err error) {
@@ -67,16 +71,16 @@ func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) 
 	}
 	defer writeLock.Close()
 	directory := filepath.Join(repo.GitDirectory, snapshot.WriteDirectoryName)
-	installer := fileInstaller{
-		repo: repo, states: write.states,
-		source: worktree.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory,
-	}
+	installer := fileInstaller{repo: repo, source: worktree.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory}
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(installer.source.Root, 0o777)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
 	files, err := prepareFiles(ctx, repo, write, installer.source)
-	if err != nil {
+	if err := cmp.Or(err, injectFault(repo)); err != nil {
+		return err
+	}
+	if installer.states, err = checkReplacedFiles(ctx, repo, write); err != nil {
 		return err
 	}
 	if err := installWrite(ctx, repo, write, &installer, files); err != nil {
@@ -88,14 +92,20 @@ func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) 
 
 // installWrite holds Git's locks of the branch and the index, so that no other program commits a part of the write.
 func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite, installer *fileInstaller, files []preparedFile) error {
-	finish := write.finish
+	commitHead := func() error { return nil }
 	if !write.newHead.IsZero() {
 		transaction, err := prepareHeadUpdate(ctx, repo, write.newHead)
 		if err != nil {
 			return err
 		}
 		defer transaction.close()
-		finish = func() error { return transaction.commit(context.WithoutCancel(ctx)) }
+		commitHead = func() error {
+			if write.newHead == repo.Head {
+				transaction.close()
+				return nil
+			}
+			return transaction.commit(context.WithoutCancel(ctx))
+		}
 	}
 	update, err := snapshot.BeginIndexUpdate(ctx, repo)
 	if err != nil {
@@ -106,7 +116,9 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		return err
 	}
 	if write.isWhole {
-		update.Index = update.Index.ForgetResolutions()
+		if update.Index, err = removeConflicts(repo, update.Index); err != nil {
+			return err
+		}
 	}
 	unfinished, err := snapshot.ReadUnfinishedWrites(repo)
 	if err != nil {
@@ -116,7 +128,7 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		return err
 	}
 	if err = installer.installFiles(files); err == nil {
-		err = update.Commit(write.entries, write.tree)
+		err = update.Commit(copyFlags(repo, update.Index, write.entries), write.tree)
 	}
 	if err != nil {
 		if rollbackError := installer.rollBack(); rollbackError != nil {
@@ -124,12 +136,51 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		}
 		return errors.Join(err, snapshot.StoreUnfinishedWrites(repo, unfinished))
 	}
-	if finish != nil {
-		if err := finish(); err != nil {
+	if err := injectFault(repo); err != nil {
+		return err
+	}
+	if err := commitHead(); err != nil {
+		return err
+	}
+	if write.finish != nil {
+		if err := write.finish(); err != nil {
 			return err
 		}
 	}
 	return snapshot.StoreUnfinishedWrites(repo, slices.DeleteFunc(unfinished, func(tree oid.ID) bool { return tree == write.tree }))
+}
+
+// removeConflicts returns index without its unmerged entries and its resolve-undo records.
+func removeConflicts(repo *gitrepo.Repository, index *gitindex.Index) (_ *gitindex.Index, err error) {
+	var removals []gitindex.Entry
+	for _, path := range index.ListUnmergedPaths() {
+		removals = append(removals, gitindex.Entry{Path: path})
+	}
+	if len(removals) > 0 {
+		if index, err = index.Replace(removals, repo.Objects.ReadTree); err != nil {
+			return nil, err
+		}
+	}
+	return index.ForgetResolutions(), nil
+}
+
+// copyFlags returns entries with the bits assume-unchanged and skip-worktree that the user has set in index.
+// In a sparse checkout, the second one only records that a file is omitted.
+func copyFlags(repo *gitrepo.Repository, index *gitindex.Index, entries []gitindex.Entry) []gitindex.Entry {
+	entries = slices.Clone(entries)
+	isSparse := snapshot.IsSparse(repo)
+	for position := range entries {
+		entry := &entries[position]
+		if entry.Stage != 0 {
+			continue
+		}
+		old := index.Find(entry.Path)
+		entry.AssumeUnchanged = old.AssumeUnchanged
+		if !isSparse {
+			entry.SkipWorktree = old.SkipWorktree
+		}
+	}
+	return entries
 }
 
 // requireSameEntries fails if current has other staged changes than write.index.

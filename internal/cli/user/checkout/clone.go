@@ -267,8 +267,8 @@ func downloadHead(ctx context.Context, repo *gitrepo.Repository) (write treeWrit
 	for _, file := range slices.DeleteFunc(attributesFiles, func(file trees.File) bool { return !file.Mode.IsRegular() }) {
 		write.addFile(file)
 	}
-	write.states = snapshot.FileStates{}
-	snapshot.AddFileStates(repo, write.states, snapshot.ListFilePaths(write.files)...)
+	write.stored.Snapshot = snapshot.FileStates{}
+	snapshot.AddFileStates(repo, write.stored.Snapshot, snapshot.ListFilePaths(write.files)...)
 	write.tree, err = repo.Trees.GetRoot(repo.Head)
 	return write, err
 }

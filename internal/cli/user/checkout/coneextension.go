@@ -65,16 +65,6 @@ func fillCone(ctx context.Context, repo *gitrepo.Repository) error {
 	if err := visitEntries(index.Entries); err != nil {
 		return err
 	}
-	inventory, err := snapshot.ReadInventory(ctx, repo, slices.DeleteFunc(snapshot.ListFilePaths(write.files), func(path string) bool { return !repo.IsOnDisk(path) }), false)
-	if err != nil {
-		return err
-	}
-	for _, local := range inventory.Files {
-		if local.Working.ID != local.Staged.ID {
-			delete(inventory.Snapshot, local.Working.Path)
-		}
-	}
-	write.states = inventory.Snapshot
 	return applyWrite(ctx, repo, write)
 }
 

@@ -13,25 +13,12 @@ import (
 	"time"
 
 	"causal.example/causal/internal/cli/user/atomicfile"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
 )
-
-// TrackSaves returns a function that reports whether one of paths may have been saved since this call. It starts no process.
-func TrackSaves(repo *gitrepo.Repository, paths []string) (isSaved func(path string) bool) {
-	states := snapshot.FileStates{}
-	snapshot.AddFileStates(repo, states, paths...)
-	return func(path string) bool {
-		info, err := repo.GetWorktree().Lstat(path)
-		return worktree.MayExist(err) && (err != nil || !isSameVersion(states[path], info))
-	}
-}
-
-func isSameVersion(old, current fs.FileInfo) bool {
-	return old != nil && old.Mode().Type() == current.Mode().Type() && old.Size() == current.Size() && old.ModTime().Equal(current.ModTime())
-}
 
 // fileInstaller moves files from a temporary tree into the working tree, and can undo that.
 type fileInstaller struct {
@@ -41,17 +28,22 @@ type fileInstaller struct {
 	backupDirectory string
 	backups         []backup
 	installed       snapshot.FileStates
+	// linkCounts has the number of states with each metadata, which is above 1 for the hard links of one file.
+	linkCounts map[gitindex.Stat]int
 }
 
 // backup is a file that was moved out of the working tree.
 type backup struct {
 	path, location string
-	expected       fs.FileInfo
+	// expected is from after the move. It is nil if the file was saved just before that.
+	expected fs.FileInfo
+	// isSame compares expected with the current metadata.
+	isSame func(old, current fs.FileInfo) bool
 }
 
 // verify returns a *BlockedError if the file was saved just before its move, or since then through an open handle.
 func (b backup) verify() error {
-	if info, err := os.Lstat(b.location); err != nil || !isSameVersion(b.expected, info) {
+	if info, err := os.Lstat(b.location); err != nil || !b.isSame(b.expected, info) {
 		return cmp.Or[error](err, &BlockedError{Paths: []string{b.path}})
 	}
 	return nil
@@ -59,12 +51,18 @@ func (b backup) verify() error {
 
 func (i *fileInstaller) installFiles(files []preparedFile) error {
 	i.installed = snapshot.FileStates{}
+	i.linkCounts = map[gitindex.Stat]int{}
+	for _, info := range i.states {
+		if info != nil {
+			i.linkCounts[gitindex.NewStat(info)]++
+		}
+	}
 	// Removals come first, so that a file can replace a directory or another spelling.
 	for _, file := range files {
 		if !file.IsAbsent() {
 			continue
 		}
-		if err := i.moveToBackup(file.Path, i.states[file.Path]); err != nil {
+		if err := i.vacatePath(file.Path); err != nil {
 			return err
 		}
 		i.removeEmptyDirectories(file.Path)
@@ -77,6 +75,9 @@ func (i *fileInstaller) installFiles(files []preparedFile) error {
 			return err
 		}
 	}
+	if err := injectFault(i.repo); err != nil {
+		return err
+	}
 	for _, moved := range i.backups {
 		if err := moved.verify(); err != nil {
 			return err
@@ -85,26 +86,55 @@ func (i *fileInstaller) installFiles(files []preparedFile) error {
 	return nil
 }
 
+// vacatePath moves the file that checkReplacedFiles has accepted at path out of the working tree.
+func (i *fileInstaller) vacatePath(path string) error {
+	if err := injectFault(i.repo); err != nil {
+		return err
+	}
+	if err := i.moveToBackup(path, i.states[path]); err != nil {
+		return err
+	}
+	return injectFault(i.repo)
+}
+
 // moveToBackup returns a *BlockedError if the file at path differs from expected. It leaves a directory.
 func (i *fileInstaller) moveToBackup(path string, expected fs.FileInfo) error {
 	info, err := i.repo.GetWorktree().Lstat(path)
 	if err != nil || info.IsDir() {
 		return gitrepo.IgnoreAbsence(err)
 	}
-	if !isSameVersion(expected, info) {
+	moved := backup{path: path, location: filepath.Join(i.backupDirectory, strconv.Itoa(len(i.backups))), isSame: isUnchanged}
+	// The move of one hard link changes the ctime of the others.
+	if expected != nil && i.linkCounts[gitindex.NewStat(expected)] > 1 {
+		moved.isSame = hasSameSizeAndMtime
+	}
+	if !moved.isSame(expected, info) {
 		return &BlockedError{Paths: []string{path}}
 	}
-	moved := backup{path, filepath.Join(i.backupDirectory, strconv.Itoa(len(i.backups))), expected}
 	if _, err = moveFile(i.repo.GetAbsolutePath(path), moved.location); err != nil {
 		return fmt.Errorf("cannot replace %q, which another program may have open: %w", path, err)
 	}
+	moved.expected = statMovedFile(moved.location, expected)
 	i.backups = append(i.backups, moved)
 	return moved.verify()
 }
 
+// statMovedFile returns the metadata of the file that was moved to path, or nil if it was saved since original.
+func statMovedFile(path string, original fs.FileInfo) fs.FileInfo {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil
+	}
+	// No program edits a symbolic link in place, and its copy has a new mtime.
+	if !hasSameSizeAndMtime(original, info) && original.Mode()&info.Mode()&fs.ModeSymlink == 0 {
+		return nil
+	}
+	return info
+}
+
 func (i *fileInstaller) installFile(file preparedFile) error {
 	tree, destination := i.repo.GetWorktree(), i.repo.GetAbsolutePath(file.Path)
-	if err := i.moveToBackup(file.Path, i.states[file.Path]); err != nil {
+	if err := i.vacatePath(file.Path); err != nil {
 		return err
 	}
 	if info, err := tree.Lstat(file.Path); err == nil && info.IsDir() {
@@ -119,13 +149,14 @@ func (i *fileInstaller) installFile(file preparedFile) error {
 	if err != nil {
 		return err
 	}
-	i.installed[file.Path] = written
 	// This follows the move, because Windows clears the read-only attribute of all links when it removes one.
 	if file.isReadOnly {
 		tree.MakeReadOnly(file.Path)
 	}
 	// The move has changed the ctime. The file may already have been saved.
-	if info, err := os.Lstat(destination); err == nil && isSameVersion(written, info) {
+	info := statMovedFile(destination, written)
+	i.installed[file.Path] = info
+	if info != nil {
 		observation := worktree.Observation{ID: file.ID}
 		if file.isLFS {
 			observation.Pointer = file.pointerFile
@@ -235,21 +266,38 @@ func moveFile(source, destination string) (fs.FileInfo, error) {
 
 // moveByCopy is moveFile through a new file in the directory of destination. For creationMode, see copyFile.
 func moveByCopy(source, destination string, creationMode fs.FileMode) (fs.FileInfo, error) {
-	temporaryPath := filepath.Join(filepath.Dir(destination), "."+snapshot.WriteDirectoryName)
-	_ = os.Remove(temporaryPath) // Only a killed command leaves it.
-	defer os.Remove(temporaryPath)
+	temporaryPath, remove, err := createIgnoredDirectory(filepath.Join(filepath.Dir(destination), "."+snapshot.WriteDirectoryName))
+	defer remove()
+	if err != nil {
+		return nil, err
+	}
 	original, err := os.Lstat(source)
 	if err := cmp.Or(err, copyFile(source, temporaryPath, creationMode)); err != nil {
 		return nil, err
 	}
 	info, err := os.Lstat(source)
-	if err != nil || !isSameVersion(original, info) {
+	if err != nil || !isUnchanged(original, info) {
 		return nil, errors.Join(err, fmt.Errorf("%s changed during the copy", source))
 	}
 	if err := renameWithoutReplacing(temporaryPath, destination); err != nil {
 		return nil, err
 	}
 	return info, os.Remove(source)
+}
+
+// createIgnoredDirectory creates directory with an ignore file, so that no Git program adds the partial copy that a kill
+// leaves there. It returns an unused path in it. That file inherits the group and the ACL of the parent of directory.
+func createIgnoredDirectory(directory string) (filePath string, remove func(), _ error) {
+	filePath = filepath.Join(directory, "file")
+	remove = func() {
+		_ = os.Remove(filePath) // It must not outlast the ignore file.
+		_ = os.RemoveAll(directory)
+	}
+	remove()
+	if err := os.Mkdir(directory, 0o777); err != nil {
+		return filePath, remove, err
+	}
+	return filePath, remove, os.WriteFile(filepath.Join(directory, ".gitignore"), []byte("*\n"), 0o666)
 }
 
 // renameWithoutReplacing examines destination before each attempt, since an editor can save it between two of them.

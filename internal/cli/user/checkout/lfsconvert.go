@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -47,9 +50,7 @@ func MatchLFSAttributes(ctx context.Context, repo *gitrepo.Repository, files []t
 		case isPointer:
 			converted[index].ID, err = storeLFSContent(ctx, repo, pointerFile)
 		default:
-			converted[index].ID, err = storeOutput(ctx, repo, "--path="+file.Path, func(output *os.File) error {
-				return repo.Git.WithStreams(nil, output).Run(ctx, "cat-file", "blob", file.ID.String())
-			})
+			converted[index].ID, err = storeInLFS(ctx, repo, file)
 		}
 		if err != nil {
 			return nil, err
@@ -81,7 +82,7 @@ func storeLFSContent(ctx context.Context, repo *gitrepo.Repository, file lfsfile
 	if err := lfsfiles.DownloadFiles(ctx, repo, []lfsfiles.PointerFile{file}); err != nil {
 		return oid.Zero, err
 	}
-	return storeOutput(ctx, repo, "--no-filters", func(output *os.File) error {
+	content, err := writeTemporaryFile(repo, func(output *os.File) error {
 		if !file.HasExtensions {
 			return lfsfiles.GetLFSStore(repo).WriteObject(ctx, file.Pointer, output, nil)
 		}
@@ -90,21 +91,51 @@ func storeLFSContent(ctx context.Context, repo *gitrepo.Repository, file lfsfile
 			return err
 		})
 	})
+	defer os.Remove(content)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return gitrepo.ReadID(ctx, repo.Git, "hash-object", "-w", "--no-filters", "--", content)
 }
 
-// storeOutput stores what fill writes as a blob. filterOption is an option of "git hash-object".
-func storeOutput(ctx context.Context, repo *gitrepo.Repository, filterOption string, fill func(*os.File) error) (oid.ID, error) {
+// storeInLFS stores the blob of file as an LFS object, and returns its pointer's blob. The clean filter of
+// Git LFS 3.3 cannot do that for file.Path: it stops after 1,024 bytes if a smaller file is at that path.
+func storeInLFS(ctx context.Context, repo *gitrepo.Repository, file trees.File) (oid.ID, error) {
+	content, err := writeTemporaryFile(repo, func(output *os.File) error {
+		return repo.Git.WithStreams(nil, output).Run(ctx, "cat-file", "blob", file.ID.String())
+	})
+	defer os.Remove(content)
+	if err != nil {
+		return oid.Zero, err
+	}
+	pointerFile, err := cleanLFSFile(ctx, repo, content)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return repo.Objects.WriteOne(object.TypeBlob, pointerFile)
+}
+
+// cleanLFSFile stores the file at absolutePath as an LFS object, and returns its pointer file.
+func cleanLFSFile(ctx context.Context, repo *gitrepo.Repository, absolutePath string) ([]byte, error) {
+	if !lfsstore.HasExtensions(repo.Config) {
+		cleaned, err := lfsfiles.GetLFSStore(repo).AddFile(ctx, absolutePath, nil)
+		return cleaned.Blob, err
+	}
+	input, err := os.Open(absolutePath)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	var output bytes.Buffer
+	err = repo.Git.WithStreams(input, &output).Run(ctx, "lfs", "clean", "--", absolutePath)
+	return output.Bytes(), err
+}
+
+// writeTemporaryFile returns the path of a new file that has what fill writes. The caller must remove it, also after an error.
+func writeTemporaryFile(repo *gitrepo.Repository, fill func(*os.File) error) (string, error) {
 	output, err := os.CreateTemp(repo.GitDirectory, "causal-blob-")
 	if err != nil {
-		return oid.Zero, err
+		return "", err
 	}
-	defer os.Remove(output.Name())
-	if err := errors.Join(fill(output), output.Close()); err != nil {
-		return oid.Zero, err
-	}
-	ids, err := gitrepo.ReadIDs(ctx, repo.Git, "hash-object", "-w", filterOption, "--", output.Name())
-	if err != nil {
-		return oid.Zero, err
-	}
-	return ids[0], nil
+	return output.Name(), errors.Join(fill(output), output.Close())
 }

@@ -15,9 +15,7 @@ import (
 // It returns an *UnfilteredError if that leaves one of them a placeholder.
 func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []lfsfiles.PointerFile) ([]string, error) {
 	var replaced []trees.File
-	states := snapshot.FileStates{}
 	for _, file := range files {
-		snapshot.AddFileStates(repo, states, file.Path)
 		if lfsfiles.GetLFSStore(repo).HasObject(file.Pointer) && snapshot.IsPlaceholder(repo, file.File) {
 			replaced = append(replaced, file.File)
 		}
@@ -30,7 +28,7 @@ func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []
 	if err != nil {
 		return nil, err
 	}
-	write := treeWrite{states: states, files: replaced, needsContent: true}
+	write := treeWrite{files: replaced, needsContent: true}
 	for position, file := range replaced {
 		if staged[position].ID == file.ID {
 			write.entries = append(write.entries, snapshot.NewEntry(staged[position]))

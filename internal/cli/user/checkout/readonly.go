@@ -76,7 +76,7 @@ func setWriteBits(ctx context.Context, repo *gitrepo.Repository, paths []string)
 	// Only a file's owner can change its mode. Another account of a shared clone replaces the file by its own copy.
 	inventory, err := snapshot.ReadInventory(ctx, repo, slices.Sorted(maps.Keys(foreign)), false)
 	if err == nil {
-		err = applyWrite(ctx, repo, treeWrite{files: inventory.ListWorkingFiles(), states: inventory.Snapshot, sourcePaths: foreign, inheritsMode: true})
+		err = applyWrite(ctx, repo, treeWrite{files: inventory.ListWorkingFiles(), stored: inventory, sourcePaths: foreign, inheritsMode: true})
 	}
 	return err
 }

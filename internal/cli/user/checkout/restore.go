@@ -11,16 +11,16 @@ import (
 )
 
 // RestoreFiles gives the index and the working tree the entries that tree has for the paths of
-// replaced, and removes the paths that it lacks. It clears their conflicts.
+// replaced, whose blobs must be stored, and removes the paths that it lacks. It clears their conflicts.
 func RestoreFiles(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, replaced snapshot.Inventory) error {
-	return restoreFiles(ctx, repo, tree, replaced, false)
+	return restoreFiles(ctx, repo, treeWrite{tree: tree, stored: replaced}, snapshot.ListFilePaths(replaced.ListWorkingFiles()))
 }
 
-// restoreFiles also writes files outside a sparse checkout. For needsContent, see treeWrite.
-func restoreFiles(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, replaced snapshot.Inventory, needsContent bool) error {
-	write, isAdded := treeWrite{tree: tree, states: replaced.Snapshot, needsContent: needsContent}, map[string]bool{}
-	for _, path := range snapshot.ListFilePaths(replaced.ListWorkingFiles()) {
-		file, err := repo.Trees.LookUpInTree(tree, path)
+// restoreFiles adds the versions of paths in write.tree to write, also those outside a sparse checkout, and applies it.
+func restoreFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite, paths []string) error {
+	isAdded := map[string]bool{}
+	for _, path := range paths {
+		file, err := repo.Trees.LookUpInTree(write.tree, path)
 		if err != nil {
 			return err
 		}
@@ -30,7 +30,6 @@ func restoreFiles(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, re
 		if !isAdded[file.Path] {
 			isAdded[file.Path] = true
 			write.addFile(file)
-			snapshot.AddFileStates(repo, write.states, file.Path)
 		}
 	}
 	return applyWrite(ctx, repo, write)
@@ -43,7 +42,7 @@ func RestoreConflicts(ctx context.Context, repo *gitrepo.Repository, replaced sn
 	if err != nil {
 		return err
 	}
-	write := treeWrite{states: replaced.Snapshot}
+	write := treeWrite{stored: replaced}
 	for _, path := range snapshot.ListFilePaths(replaced.ListWorkingFiles()) {
 		file := unmerged[path].Ours
 		if file.IsAbsent() {
@@ -57,12 +56,12 @@ func RestoreConflicts(ctx context.Context, repo *gitrepo.Repository, replaced sn
 	return applyWrite(ctx, repo, write)
 }
 
-// WriteFiles gives the index and the working tree the entries of files in place of replaced. They are writable.
+// WriteFiles gives the index and the working tree the entries of files. They are writable.
 // It fails instead of writing a placeholder.
-func WriteFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File, replaced snapshot.Inventory) error {
+func WriteFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File) error {
 	tree, err := repo.Trees.ReplaceInCommit(repo.Head, files)
 	if err != nil {
 		return err
 	}
-	return restoreFiles(ctx, repo, tree, replaced, true)
+	return restoreFiles(ctx, repo, treeWrite{tree: tree, needsContent: true}, snapshot.ListFilePaths(files))
 }

@@ -16,9 +16,9 @@ import (
 	"causal.example/causal/internal/git/gitcli"
 )
 
-// findOmittedFiles returns the paths of those of files that write leaves out of a sparse checkout. It keeps a file on disk whose asset
+// findOmittedFiles returns the paths of those of files that an update of index leaves out of a sparse checkout. It keeps a file on disk whose asset
 // or sidecar stays there, outside the cone. An editor would otherwise generate another GUID for the asset, or delete the sidecar.
-func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, write treeWrite, files []trees.File) (map[string]bool, error) {
+func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, files []trees.File) (map[string]bool, error) {
 	if !snapshot.IsSparse(repo) {
 		return nil, nil
 	}
@@ -32,8 +32,9 @@ func findOmittedFiles(ctx context.Context, repo *gitrepo.Repository, write treeW
 		return isOmitted, err
 	}
 	isKept, hasKeptSidecar := map[string]bool{}, map[string]bool{}
-	for _, entry := range cone.ListEntriesOutside(write.index) {
-		if _, isUpdated := write.states[entry.Path]; !isUpdated && repo.IsOnDisk(entry.Path) {
+	updated := snapshot.IndexByPath(files)
+	for _, entry := range cone.ListEntriesOutside(index) {
+		if _, isUpdated := updated[entry.Path]; !isUpdated && repo.IsOnDisk(entry.Path) {
 			owner := filekey.GetGroupPath(entry.Path)
 			isKept[entry.Path], hasKeptSidecar[owner] = true, hasKeptSidecar[owner] || plans.CanHaveGUID(entry.Path)
 		}

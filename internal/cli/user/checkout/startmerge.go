@@ -53,6 +53,11 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 	}
 	write.files = slices.Collect(maps.Values(filesByPath))
 	write.entries = append(slices.DeleteFunc(write.entries, func(entry gitindex.Entry) bool { return slices.Contains(textConflicts, entry.Path) }), stages...)
+	// The LFS cache may lack the objects of the replaced files, which an abort needs offline.
+	replacedPaths := slices.DeleteFunc(snapshot.ListFilePaths(write.files), func(path string) bool { return !repo.IsOnDisk(path) })
+	if _, err := snapshot.ExamineFiles(ctx, repo, replacedPaths, true); err != nil {
+		return err
+	}
 	write.finish = func() error { return writeMergeState(context.WithoutCancel(ctx), repo, commit) }
 	return applyWrite(ctx, repo, write)
 }

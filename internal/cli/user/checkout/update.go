@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"context"
-	"maps"
 	"os"
 	"path"
 	"slices"
@@ -77,7 +76,7 @@ func PrepareUpdate(ctx context.Context, repo *gitrepo.Repository, target oid.ID)
 
 // planUpdate returns the write that gives the working tree the differences from HEAD with discarded to tree. It examines only their paths.
 func planUpdate(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, discarded snapshot.Inventory) (write treeWrite, err error) {
-	write = treeWrite{tree: tree, states: snapshot.FileStates{}, isWhole: true}
+	write = treeWrite{tree: tree, stored: discarded, isWhole: true}
 	if write.index, err = snapshot.ReadIndex(repo); err != nil {
 		return write, err
 	}
@@ -94,33 +93,41 @@ func planUpdate(ctx context.Context, repo *gitrepo.Repository, tree oid.ID, disc
 		return write, err
 	}
 	newFiles := trees.ListNewFiles(differences)
-	maps.Copy(write.states, discarded.Snapshot)
-	snapshot.AddFileStates(repo, write.states, snapshot.ListFilePaths(newFiles)...)
 	isCurrent, err := checkLocalChanges(ctx, repo, write.index, differences, snapshot.IndexByPath(discardedFiles))
 	if err != nil {
 		return write, err
 	}
-	isOmitted, err := findOmittedFiles(ctx, repo, write, newFiles)
 	newByPath := snapshot.IndexByPath(newFiles)
 	for _, file := range discardedFiles {
 		if _, isUpdated := newByPath[file.Path]; !isUpdated {
 			write.entries = append(write.entries, snapshot.NewEntry(file))
 		}
 	}
-	for _, file := range newFiles {
+	err = write.addUpdatedFiles(ctx, repo, newFiles, isCurrent)
+	return write, err
+}
+
+// addUpdatedFiles stages files, and writes those that the sparse checkout has and that are not on disk already, as isCurrent reports.
+func (w *treeWrite) addUpdatedFiles(ctx context.Context, repo *gitrepo.Repository, files []trees.File, isCurrent map[trees.File]bool) error {
+	isOmitted, err := findOmittedFiles(ctx, repo, w.index, files)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
 		entry := snapshot.NewEntry(file)
-		switch staged := write.index.Find(file.Path); {
-		case isCurrent[file] && gitindex.HaveSameVersion(staged, entry):
+		switch {
+		case isCurrent[file] && gitindex.HaveSameVersion(w.index.Find(file.Path), entry):
 			continue
 		case isCurrent[file]:
 		case isOmitted[file.Path]:
-			entry.SkipWorktree, write.files = true, append(write.files, trees.File{Path: file.Path})
+			entry.SkipWorktree = true
+			w.files = append(w.files, trees.File{Path: file.Path})
 		default:
-			entry.SkipWorktree, write.files = staged.SkipWorktree && !snapshot.IsSparse(repo), append(write.files, file)
+			w.files = append(w.files, file)
 		}
-		write.entries = append(write.entries, entry)
+		w.entries = append(w.entries, entry)
 	}
-	return write, err
+	return nil
 }
 
 // overlap is the relation of an uncommitted change to an update of its file.

@@ -245,6 +245,11 @@ func (r VersionReader) findSidecars(
 	if err != nil {
 		return nil, false, err
 	}
+	if len(sidecars) == 0 {
+		if moved, err := r.findMovedSidecars(ctx, asset); err != nil || len(moved) > 0 {
+			return moved, true, err
+		}
+	}
 	isMissing := len(sidecars) == 0 && !hasSidecars
 	if !isMissing && !asset.Origin.IsBaseUnknown {
 		return sidecars, true, nil
@@ -264,6 +269,34 @@ func (r VersionReader) findSidecars(
 		return sidecars, true, err
 	}
 	return earlier, false, err
+}
+
+// findMovedSidecars returns the sidecars that the revision has at a later path of asset, if its version had sidecars
+// when it was committed. A stock merge applies their edits across a move, and leaves the edited asset at its old path.
+func (r VersionReader) findMovedSidecars(ctx context.Context, asset restore.Asset) ([]trees.File, error) {
+	repo := r.Sources.repo
+	laterPaths := asset.Route.Paths[slices.Index(asset.Route.Paths, asset.Version.Path)+1:]
+	if len(laterPaths) == 0 {
+		return nil, nil
+	}
+	lastChange, err := history.FindLastChange(ctx, repo, r.Revision, asset.Version.Path)
+	if err != nil {
+		return nil, err
+	}
+	original, err := repo.Trees.ListSidecars(lastChange, asset.Version.Path)
+	if err != nil || len(original) == 0 {
+		return nil, err
+	}
+	for _, laterPath := range slices.Backward(laterPaths) {
+		moved, err := repo.Trees.ListSidecars(r.Revision, laterPath)
+		if err != nil {
+			return nil, err
+		}
+		if len(moved) > 0 && !hasOtherGUID(ctx, repo, moved[0], original[0]) {
+			return moved, nil
+		}
+	}
+	return nil, nil
 }
 
 // isChangedWith reports whether the revision has any of sidecars from the commit from which it has version.
@@ -414,8 +447,11 @@ func readReplacedVersions(ctx context.Context, repo *gitrepo.Repository, files [
 			blocked.Paths = append(blocked.Paths, files[index].Path)
 		}
 	}
-	if err != nil || len(blocked.Paths) == 0 {
+	if err != nil {
 		return inventory, err
+	}
+	if len(blocked.Paths) == 0 {
+		return inventory, checkout.ExplainError(checkout.CheckReplacement(ctx, repo, files))
 	}
 	return inventory, checkout.ExplainError(&blocked)
 }

@@ -17,12 +17,13 @@ import (
 // LocalVersions are the versions of one path in HEAD, in the index and on disk. Staged is absent for a conflict.
 type LocalVersions struct {
 	Committed, Staged, Working trees.File
-	mayHaveDroppedContent      bool
+	// MayHaveDroppedContent reports that Working may lack bytes of the file, because its clean filter can drop them.
+	MayHaveDroppedContent bool
 }
 
 // HasOnlyFilteredEdit reports a working file whose only change from HEAD is content that its clean filter drops.
 func (v LocalVersions) HasOnlyFilteredEdit() bool {
-	return v.mayHaveDroppedContent && v.Working == v.Committed && v.Staged == v.Committed
+	return v.MayHaveDroppedContent && v.Working == v.Committed && v.Staged == v.Committed
 }
 
 // HasStagedOnlyEdit reports content that only the index has.

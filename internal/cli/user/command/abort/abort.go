@@ -54,6 +54,11 @@ func Abort(ctx context.Context, repo *gitrepo.Repository, server *connection.Con
 			"Canceling the git "+result.Operation+" would delete the untracked "+refusal.DescribePaths(collision.Paths)+". Nothing was changed.",
 			advice.NewRemedy("Move that work out of the working copy, then run", advice.Run("git causal abort")))
 	}
+	if blocked, isBlocked := errors.AsType[*checkout.BlockedError](err); isBlocked {
+		return result, advice.Refuse(refusal.CodeLocalEdits,
+			"Canceling the git "+result.Operation+" would overwrite a new save of "+refusal.DescribePaths(blocked.Paths)+". Nothing was changed.",
+			advice.NewRemedy("Try again", advice.Run("git causal abort")))
+	}
 	if !stashed.Autostash.IsZero() {
 		notice.NotifyInfo(reporter, "Your edits from before the git "+result.Operation+" conflict with later ones, and are in a stash.",
 			advice.NewRemedy("Commit or undo the later edits, then get them back", advice.Run("git stash apply", stashed.Autostash.String())))

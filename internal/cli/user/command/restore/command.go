@@ -2,7 +2,9 @@ package restore
 
 import (
 	"context"
+	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/chain/explain"
@@ -50,8 +52,12 @@ func renderRestore(w *output.TextWriter, result Result) {
 		default:
 			w.Printf("Restored %s from revision %s", file.Path, result.Revision)
 		}
-		if count := len(file.Replaced); count > 0 {
-			w.Printf("  This replaces %s", status.DescribeLink(file.Replaced[count-1]))
+		omittedCount := max(0, len(file.Replaced)-output.MaxListedItems)
+		for _, link := range slices.Backward(file.Replaced[omittedCount:]) {
+			w.Printf("  This replaces %s", status.DescribeLink(link))
+		}
+		if omittedCount > 0 {
+			w.Printf("  This replaces %s too.", english.Plural(omittedCount, "earlier edit", ""))
 		}
 	}
 	if count := len(result.Files) - output.MaxListedItems; count > 0 {

@@ -32,8 +32,9 @@ import (
 
 // restorer commits earlier versions again.
 type restorer struct {
-	repo   *gitrepo.Repository
-	server *connection.Connection
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	reporter notice.Reporter
 
 	locker     *locking.Locker
 	reconciler *lockledger.Reconciler
@@ -42,7 +43,7 @@ type restorer struct {
 
 func newRestorer(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *restorer {
 	return &restorer{
-		repo: repo, server: server,
+		repo: repo, server: server, reporter: reporter,
 		locker:     locking.NewLocker(repo, server, store, reporter),
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 		sources:    restoreplan.NewSources(repo, server, reporter),
@@ -88,7 +89,7 @@ func (r *restorer) Restore(ctx context.Context, options restore.Options) (Result
 	if err != nil {
 		return result, err
 	}
-	reader.Revision, err = resolveRestoredRevision(ctx, r.repo, r.server, revisionName)
+	reader.Revision, err = resolveRestoredRevision(ctx, r.repo, r.server, r.reporter, revisionName)
 	if err != nil {
 		return result, err
 	}
@@ -149,7 +150,7 @@ func (r *restorer) expandLoggedRevision(ctx context.Context, scope string, optio
 	return name, err
 }
 
-func resolveRestoredRevision(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, name string) (oid.ID, error) {
+func resolveRestoredRevision(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, name string) (oid.ID, error) {
 	notFound := advice.Refuse(refusal.CodeUsage,
 		explain.FormatName(name)+" is no revision or branch. git causal log lists the revisions of a file.")
 	if id, err := oid.Parse(name); err == nil {
@@ -161,19 +162,11 @@ func resolveRestoredRevision(ctx context.Context, repo *gitrepo.Repository, serv
 			return oid.Zero, err
 		}
 	}
-	revision, err := repo.ResolveCommit(ctx, name)
-	if err != nil || !revision.IsZero() {
-		return revision, err
-	}
-	branch, _, err := server.GetBranch(ctx, repo.TrimBranchPrefix(name))
-	code := api.GetCode(err)
-	if code == api.CodeUnknownBranch || code == api.CodeInvalid || (err == nil && branch.Tip == "") {
+	revision, err := branches.ResolveRevision(ctx, repo, server, reporter, name)
+	if err == nil && revision.IsZero() {
 		return oid.Zero, notFound
 	}
-	if err != nil {
-		return oid.Zero, err
-	}
-	return branches.FetchBranch(ctx, repo, server, branch)
+	return revision, err
 }
 
 // parseRestoredPaths replaces the sidecar of a file with that file.
@@ -224,7 +217,7 @@ func applyRestore(ctx context.Context, repo *gitrepo.Repository, plan restore.Pl
 	if err != nil {
 		return nil, err
 	}
-	if err := checkout.WriteFiles(ctx, repo, files, replaced); err != nil {
+	if err := checkout.WriteFiles(ctx, repo, files); err != nil {
 		return nil, err
 	}
 	if err := snapshot.ConfirmReplacement(repo, replaced); err != nil {

@@ -21,7 +21,7 @@ import (
 
 // Options are the arguments of the command.
 type Options struct {
-	// Revision is a commit of the clone or of the server, or a branch of the server.
+	// Revision is a commit of the clone or of the server, or a branch, for which the server's tip has precedence.
 	Revision string
 	// Paths name assets, each by its path at Revision or by its current one.
 	Paths []string

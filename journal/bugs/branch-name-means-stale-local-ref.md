@@ -1,0 +1,11 @@
+# A restore of origin/main reverted an edit that had landed
+
+**Found by** a model tester of the client.
+
+**Symptom.** The clone had not fetched. The command took the version of the last fetch, and named only the newest replaced edit.
+
+**Cause.** It resolved the name in the clone, whereas `merge` takes the server's tip.
+
+**Fix.** `branches.ResolveRevision` asks the server for `restore` and `scope create`, at the cost of one request. `refs/heads/NAME` stays local. `restore` lists every replaced edit.
+
+**Test.** `TestRestoreOfABranchTakesTheTipOfTheServer`, `TestRestoreNamesEveryEditThatItReplaces`.
