@@ -55,7 +55,7 @@ func newScopeCreateCommand(a *invocation.Invocation) *cobra.Command {
 		}),
 	}
 	command.Flags().StringVar(&trunk, "trunk", "", "name of the new `branch` (default NAME)")
-	command.Flags().StringVar(&startPoint, "from", "", "`revision` to start at (default: the local branch of that name, or else your last pushed commit)")
+	command.Flags().StringVar(&startPoint, "from", "", "`revision` or branch of the server to start at (default: the local branch of that name, or else your last pushed commit)")
 	return command
 }
 

@@ -10,14 +10,19 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/branches"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/plan/scope"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/sliceutil"
+	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // ScopesResult is the result of the scope commands.
@@ -58,7 +63,12 @@ func CreateScope(
 	if err := cmp.Or(scope.RefuseCreation(name, scopes.Scopes, existing), err); err != nil {
 		return created, err
 	}
-	commit, err := repo.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+created.Trunk))
+	var commit oid.ID
+	if startPoint == "" {
+		commit, err = repo.ResolveCommit(ctx, api.BranchRefPrefix+created.Trunk)
+	} else {
+		commit, err = branches.ResolveRevision(ctx, repo, server, reporter, startPoint)
+	}
 	if err != nil {
 		return created, err
 	}
@@ -69,6 +79,9 @@ func CreateScope(
 	if commit.IsZero() {
 		return created, advice.Refuse(refusal.CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
 	}
+	if err := refuseUneditedCarries(ctx, repo, server, store, created, commit); err != nil {
+		return created, err
+	}
 	request := gittransfer.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + created.Trunk, Options: []string{api.PushOptionScope + "=" + name}}
 	if _, err := push.NewPusher(repo, server, store, reporter).Push(ctx, request); err != nil {
 		return created, err
@@ -78,6 +91,27 @@ func CreateScope(
 		return created, nil
 	}
 	return created, server.FetchCommits(ctx, []string{created.Trunk}, nil)
+}
+
+// refuseUneditedCarries refuses to start the scope created at commit if that has a carry which a submit would withhold.
+func refuseUneditedCarries(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, created api.Scope, commit oid.ID) error {
+	carries, err := localcarry.ReadCarries(ctx, repo, server, store, api.Branch{}, commit)
+	if err != nil {
+		return err
+	}
+	isNeeded := carries.FindNeeded(func(key filekey.Key) bool { return carries.IsEdited[key] })
+	files := carries.ListFiles(func(key filekey.Key) bool { return !isNeeded[key] })
+	if len(files) == 0 {
+		return nil
+	}
+	command := advice.Run("git causal scope create", created.Name)
+	if created.Trunk != created.Name {
+		command = command.With("--trunk", created.Trunk)
+	}
+	paths := sliceutil.MapSlice(files, func(file carry.File) string { return file.Path })
+	return advice.Refuse(refusal.CodeUsage,
+		"That commit has another branch's version of "+refusal.SummarizePaths(paths)+", which you took and have not edited. No scope was created.",
+		advice.NewRemedy("Start at the last commit before you took it", command.With("--from", carries.Parent.String())))
 }
 
 // EditPatterns replaces the name patterns by what edit makes of them.
