@@ -623,7 +623,7 @@ The fault is that `rescue` turns an edit that the client had reported as conflic
 | `Art/c.bin` added to the `rescue` of step 74 | It is set aside, and the 75 recorded steps pass |
 | After the push: `lock`, `git rm` and `submit` of `Art/c.bin` | The branch no longer has the second copy |
 
-**Open.** A possible rule is that a `rescue` which drops a merge's second parent also sets aside every conflicting file of that merge. It was not built, and the case has no reduced script or regression test.
+**Fixed since.** See [the bug](bugs/rescue-squash-keeps-refused-file.md).
 A later merge of `lighting` into `main` and older programs were not tried.
 
 ## Seeds 9950012 and 9950013
@@ -636,7 +636,7 @@ Git merged the sidecar into the new path, and left the edited texture at the old
 `restore` of the old path found no sidecar beside that version. It wrote the texture to the new path and kept the current sidecar, which lacks the user's setting.
 `git restore --source REVISION -- NEW_PATH.meta` and a submit, run in the replay after step 85, published the sidecar with that setting.
 
-**Open.** `findSidecars` looks in an earlier commit only if the destination has no sidecar either, or the version's base is unknown. It should also do so here, which needs a run of many seeds.
+**Fixed since.** See [the bug](bugs/restore-omits-moved-sidecar.md).
 
 **9950013: an error of the oracle.** A user resolved an add/add conflict of two sidecars by keeping both GUIDs, committed it, rescued it, and restored it with `--overwrite`. The restore wrote exactly that sidecar.
 `resolveRestoredSidecars` accepts that, and replaces the sidecar with one that has only its asset's GUID. But it dropped the settings too, so any asset with an edit of both files counted as separated.

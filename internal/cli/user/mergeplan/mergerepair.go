@@ -20,6 +20,8 @@ type Repair struct {
 	MergePlan
 	// SquashedSources are the second parents of the merges that became squashes, and squashedBases their bases.
 	SquashedSources, SquashedBases []oid.ID
+	// OmittedConflicts are the unmergeable files that those squashes lack because they conflicted in the merges.
+	OmittedConflicts []string
 }
 
 // RepairBranch corrects the unpushed merges of HEAD, and leaves out the changes that its commits make to
@@ -45,19 +47,21 @@ func RepairBranchOnto(
 			return rewrite.Resolution{}, err
 		}
 		editedPaths := plan.ListEditedPaths()
-		conflicts := slices.Concat(plan.UndecidedPaths, plan.StalePaths, plan.TextConflicts)
-		if slices.ContainsFunc(slices.Concat(editedPaths, conflicts), isDropped) {
-			result.SquashedSources = append(result.SquashedSources, merge.Theirs)
-			result.SquashedBases = append(result.SquashedBases, merge.Base)
-			squash := MergeContext{Scope: shared.Scope, IsSquash: true}
-			squash.OmittedPaths = slices.Concat(droppedPaths, conflicts)
-			plan, err = PlanMerge(ctx, repo, server, merge, squash)
-			return plan.Resolution, cmp.Or(err, plan.getConflictError(merge))
-		}
+		// A squash must omit these too. Without the second parent, a push can take one for a new file.
 		for index, lock := range plan.Locks {
 			if lock.IsBehind {
 				plan.StalePaths = append(plan.StalePaths, editedPaths[index])
 			}
+		}
+		conflicts := slices.Concat(plan.UndecidedPaths, plan.StalePaths, plan.TextConflicts)
+		if slices.ContainsFunc(slices.Concat(editedPaths, conflicts), isDropped) {
+			result.SquashedSources = append(result.SquashedSources, merge.Theirs)
+			result.SquashedBases = append(result.SquashedBases, merge.Base)
+			result.OmittedConflicts = append(result.OmittedConflicts, slices.Concat(plan.UndecidedPaths, plan.StalePaths)...)
+			squash := MergeContext{Scope: shared.Scope, IsSquash: true}
+			squash.OmittedPaths = slices.Concat(droppedPaths, conflicts)
+			plan, err = PlanMerge(ctx, repo, server, merge, squash)
+			return plan.Resolution, cmp.Or(err, plan.getConflictError(merge))
 		}
 		result.Extend(plan)
 		plan.UndecidedPaths = nil

@@ -92,16 +92,27 @@ func ListConvertedFiles(repo *gitrepo.Repository, paths []string) ([]string, err
 	})), err
 }
 
-// storeUnconvertedFiles gives each edited file that a conversion would corrupt a blob with exactly its bytes.
+// storeUnconvertedFiles gives each file that a conversion has corrupted, or would corrupt, a blob with exactly its bytes.
 // The caller may then replace the working file.
 func storeUnconvertedFiles(ctx context.Context, repo *gitrepo.Repository, files []LocalVersions) error {
 	workingByPath := map[string]*trees.File{}
-	var paths []string
+	var paths, committedPaths []string
 	for index, file := range files {
-		if file.Working.Mode.IsRegular() && file.Working.ID != file.Committed.ID {
-			workingByPath[file.Working.Path], paths = &files[index].Working, append(paths, file.Working.Path)
+		workingByPath[file.Working.Path] = &files[index].Working
+		switch {
+		case !file.Working.Mode.IsRegular():
+		case file.Working.ID == file.Committed.ID:
+			committedPaths = append(committedPaths, file.Working.Path)
+		default:
+			paths = append(paths, file.Working.Path)
 		}
 	}
+	// Stock Git commits such a file with only a warning.
+	convertedPaths, err := ListConvertedFiles(repo, committedPaths)
+	if err != nil {
+		return err
+	}
+	paths = append(paths, convertedPaths...)
 	corruptions, err := FindCorruptions(ctx, repo, paths)
 	if len(corruptions) == 0 {
 		return err

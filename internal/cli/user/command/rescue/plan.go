@@ -152,6 +152,7 @@ func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch
 		case p.dropped.AddPaths(rebuilt.refusedPaths):
 		case !p.isSquashed:
 			p.isSquashed = true
+			p.dropped.AddPaths(rebuilt.OmittedConflicts)
 		default:
 			// The refusal names a file that is unchanged by now, so its cause is among the remaining changes.
 			paths, err := p.rescuer.repo.Trees.ListDifferentPaths(p.rescuer.repo.SharedBase, rebuilt.Tip)

@@ -219,7 +219,12 @@ func commitRescuedFiles(
 	isRescued := pathspec.MatchFiles(rescued.ListPaths())
 	// Git lists a nested repository as a directory.
 	paths := slices.DeleteFunc(sliceutil.MapSlice(changes, guard.GetChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
-	paths = append(paths, ignoredPaths...)
+	// Such a file has no uncommitted change, but is the only copy of its exact bytes.
+	convertedPaths, err := snapshot.ListConvertedFiles(repo, rescued.ListPaths())
+	if err != nil {
+		return inventory, saved, err
+	}
+	paths = slices.Concat(paths, ignoredPaths, convertedPaths)
 	if inventory, err = snapshot.ReadInventory(ctx, repo, sliceutil.ListDistinct(paths), true); err != nil {
 		return inventory, saved, err
 	}
