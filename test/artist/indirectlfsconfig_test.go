@@ -12,7 +12,8 @@ import (
 
 func TestLFSConfigThatSelectsAServerIndirectlyIsOverridden(t *testing.T) {
 	t.Parallel()
-	const otherConfig = "tools/lfs.cfg"
+	// A checkout writes this file before .lfsconfig and the assets.
+	const otherConfig = ".common/lfs.cfg"
 	// An empty content stands for a symbolic link to otherConfig.
 	for name, content := range map[string]string{
 		"include":               "[include]\npath = " + otherConfig + "\n",

@@ -157,9 +157,14 @@ func (r *Reconciler) Connect(ctx context.Context) (Contact, error) {
 
 // ReportConflicts sends a notice for each local edit that can no longer land.
 // While the branch's scope is ambiguous, it leaves that to the next command. A command that needs the scope asks for it itself.
+// It does the same if another process has moved HEAD, since each file that this has updated would count as an edit.
 func (r *Reconciler) ReportConflicts(ctx context.Context) error {
 	files, err := r.checker.CheckChanges(ctx)
-	if api.GetCode(err) == api.CodeAmbiguousScope {
+	isHeadCurrent, headError := r.repo.IsHeadCurrent(ctx)
+	if headError != nil {
+		return headError
+	}
+	if api.GetCode(err) == api.CodeAmbiguousScope || !isHeadCurrent {
 		return r.store.UpdateLedger(func(ledger *localstate.Ledger) { ledger.WasOffline = true })
 	}
 	for _, file := range files {

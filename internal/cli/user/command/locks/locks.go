@@ -15,21 +15,24 @@ import (
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/locking"
 	"causal.example/causal/internal/cli/user/lockledger"
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/workspace"
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/timing"
 )
 
 // lister lists and watches locks.
 type lister struct {
-	repo   *gitrepo.Repository
-	server *connection.Connection
-	store  *localstate.Store
+	repo     *gitrepo.Repository
+	server   *connection.Connection
+	store    *localstate.Store
+	reporter notice.Reporter
 
 	checker    *filestate.Checker
 	reconciler *lockledger.Reconciler
@@ -37,7 +40,7 @@ type lister struct {
 
 func newLister(repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter) *lister {
 	return &lister{
-		repo: repo, server: server, store: store,
+		repo: repo, server: server, store: store, reporter: reporter,
 		checker:    filestate.NewChecker(repo, server, store, reporter),
 		reconciler: lockledger.NewReconciler(repo, server, store, reporter),
 	}
@@ -116,7 +119,28 @@ func (l *lister) WatchLocks(ctx context.Context, options Options, report func(lo
 		if !timing.Sleep(ctx, locking.ReconnectDelay) {
 			return nil
 		}
+		if err := l.followHead(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
+}
+
+// followHead reads HEAD and the base revision again, because the user keeps working during a watch.
+func (l *lister) followHead(ctx context.Context) error {
+	isCurrent, err := l.repo.IsHeadCurrent(ctx)
+	if err != nil {
+		return err
+	}
+	if isCurrent {
+		l.repo.BaseRevision, err = history.FindBaseRevision(ctx, l.repo)
+		return err
+	}
+	clone, err := workspace.OpenAs(ctx, l.repo.GetAbsolutePath(l.repo.Prefix), l.server.Credentials, l.reporter)
+	if err != nil {
+		return err
+	}
+	*l = *newLister(clone.Repo, clone.Server, clone.Store, clone.Reporter)
+	return nil
 }
 
 // followFeed returns when the stream ends or the view must be listed again.

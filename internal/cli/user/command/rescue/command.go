@@ -21,7 +21,10 @@ func NewCommand(a *invocation.Invocation) *cobra.Command {
 		Use:   "rescue [PATH...]",
 		Short: "Save edits that can no longer land, and make the branch pushable",
 		RunE: invocation.WithResult(a, renderRescue, func(ctx context.Context, clone *workspace.Workspace, paths []string) (Result, error) {
-			return newRescuer(clone.Repo, clone.Server, clone.Store, clone.Reporter).Rescue(ctx, paths)
+			result, err := newRescuer(clone.Repo, clone.Server, clone.Store, clone.Reporter).Rescue(ctx, paths)
+			result.SavedPaths = listRescuedPaths(result, func(file RescuedFile) bool { return file.IsSaved })
+			result.KeptPaths = listRescuedPaths(result, func(file RescuedFile) bool { return file.IsKept })
+			return result, err
 		}),
 	}
 }
@@ -49,11 +52,11 @@ func renderRescue(w *output.TextWriter, result Result) {
 	if len(result.UnmergedBranches) > 0 {
 		return
 	}
-	if paths := listRescuedPaths(result, func(file RescuedFile) bool { return file.IsKept }); len(paths) > 0 {
-		w.PrintRemedy("Redo the edit on the latest version", advice.Run("git causal lock --wait", paths...))
+	if len(result.KeptPaths) > 0 {
+		w.PrintRemedy("Redo the edit on the latest version", advice.Run("git causal lock --wait", result.KeptPaths...))
 	}
-	if paths := listRescuedPaths(result, func(file RescuedFile) bool { return file.IsSaved }); len(paths) > 0 {
-		w.PrintRemedy("Or put your version back (asks before it replaces an edit)", explain.BuildRestoreCommand(result.Branch, paths...))
+	if len(result.SavedPaths) > 0 {
+		w.PrintRemedy("Or put your version back (asks before it replaces an edit)", explain.BuildRestoreCommand(result.Branch, result.SavedPaths...))
 	}
 }
 

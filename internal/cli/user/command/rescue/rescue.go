@@ -75,6 +75,9 @@ type Result struct {
 	Branch   string        `json:"branch,omitempty"`
 	Revision string        `json:"revision,omitempty"`
 	Files    []RescuedFile `json:"files"`
+	// SavedPaths can be restored from Branch, and KeptPaths can be locked. Both omit a sidecar that goes with a listed file.
+	SavedPaths []string `json:"saved_paths,omitempty"`
+	KeptPaths  []string `json:"kept_paths,omitempty"`
 	// OriginalRevision, an ancestor of Revision, has the branch's commits from before an unfinished rebase.
 	OriginalRevision string `json:"original_revision,omitempty"`
 	// UnmergedBranches had a merge with a rescued file. It is now a squash, so a new merge offers that file again.

@@ -63,6 +63,9 @@ type jobResult struct {
 	Queued   listLength `json:"queued"`
 	Kept     listLength `json:"kept"`
 	Files    listLength `json:"files"`
+	// SavedPaths and KeptPaths are those of a rescue, which can set more files aside than it names.
+	SavedPaths []string `json:"saved_paths"`
+	KeptPaths  []string `json:"kept_paths"`
 }
 
 // listLength is decoded from a list, which can have 200,000 items, and encoded as a number.

@@ -60,9 +60,28 @@ func runProcess(command *exec.Cmd, result any, reply *messages) {
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err := command.Run()
 	if command.Args[1] == jsonFlag && json.Unmarshal(stdout.Bytes(), result) == nil {
+		if err != nil && reply.Code == "" {
+			reply.Code, reply.Message = describePartialResult(stdout.Bytes(), err)
+		}
 		return
 	}
 	if reply.Message = strings.TrimSpace(stdout.String() + stderr.String()); err != nil {
 		reply.Code, reply.Message = api.CodeInternal, cmp.Or(reply.Message, err.Error())
 	}
+}
+
+// describePartialResult returns the refusal of a command that printed the result encoded, and ended with exitError.
+// A retract does so if it keeps an edit.
+func describePartialResult(encoded []byte, exitError error) (api.Code, string) {
+	var result struct {
+		Kept []api.KeptEdits `json:"kept"`
+	}
+	if json.Unmarshal(encoded, &result) != nil || len(result.Kept) == 0 || result.Kept[0].Code == "" {
+		return api.CodeInternal, exitError.Error()
+	}
+	var lines []string
+	for _, kept := range result.Kept[:min(len(result.Kept), output.MaxListedItems)] {
+		lines = append(lines, kept.Message)
+	}
+	return result.Kept[0].Code, strings.Join(lines, "\n")
 }

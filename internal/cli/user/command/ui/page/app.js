@@ -281,16 +281,15 @@ function renderWork() {
 
 function createJobCard(job) {
   const {result} = job;
-  const {name, paths} = parseCommand(job.commands);
+  const {name} = parseCommand(job.commands);
   const card = describeJob(job);
   // A finished wait has notices of the positions that it went through.
   const notices = (result.notices ?? []).filter(notice => name !== "wait" || !/^(Joining the queue|Waiting for )/.test(notice.message));
   card.text = [card.text, ...notices.slice(0, 10).map(describeMessage), notices.length > 10 && `And ${notices.length - 10} more.`].filter(Boolean).join("\n");
-  const isRescued = name === "rescue" && !result.code && result.files > 0 && paths.length > 0;
   return createCard(job.id, card,
     createRemedyButtons(result, ...notices.slice(0, 10)),
-    isRescued && createButton("Lock the latest version", {action: "wait", operands: paths}, {style: "primary"}),
-    isRescued && createButton("Put mine back", {action: "restore", operands: [result.branch, ...paths]}),
+    result.kept_paths && createButton("Lock the latest version", {action: "wait", operands: result.kept_paths}, {style: "primary"}),
+    result.saved_paths && createButton("Put mine back", {action: "restore", operands: [result.branch, ...result.saved_paths]}),
     createButton(job.is_running ? "Cancel" : "Dismiss", {removedJob: job.id}, {style: "quiet"}));
 }
 
@@ -425,9 +424,10 @@ async function handleRequest({removedJob, choosesAll, remedy, question, ...reque
 
 // Events
 
-document.addEventListener("click", ({target}) => {
+document.addEventListener("click", ({target, detail: clickCount}) => {
   const button = target.closest("[data-request]");
-  if (button) handleRequest(JSON.parse(button.dataset.request), button);
+  // The first click of a double click can replace the button by its opposite.
+  if (button && clickCount <= 1) handleRequest(JSON.parse(button.dataset.request), button);
 });
 
 getElement("own-files").addEventListener("change", ({target}) => {

@@ -8,6 +8,14 @@ export const formatFileCount = count => count === 1 ? "1 file" : `${count.toLoca
 export const formatPaths = paths => paths.length === 1 ? formatName(getBaseName(paths[0])) : formatFileCount(paths.length);
 export const formatUsers = users => new Intl.ListFormat("en").format(users);
 
+const MAX_LISTED_NAMES = 5;
+
+function formatFileNames(paths) {
+  const names = paths.slice(0, MAX_LISTED_NAMES).map(path => formatName(getBaseName(path)));
+  if (paths.length > names.length) names.push(`${paths.length - names.length} more`);
+  return new Intl.ListFormat("en").format(names);
+}
+
 export function formatAge(time) {
   const seconds = (Date.now() - new Date(time)) / 1000;
   const [unit, length] = [["day", 86400], ["hour", 3600], ["minute", 60]].find(([, length]) => seconds >= length) ?? [];
@@ -77,7 +85,9 @@ export function describeRemedy(remedy) {
   // A condition alone, as in "Once you are connected", does not say what the button does.
   const isCondition = /^(once|if|when|after|before|then)\b[^,]*$/i.test(description);
   if (isCondition && FIX_LABELS[name]) return `${FIX_LABELS[name]} ${description[0].toLowerCase()}${description.slice(1)}`;
-  if (name === "wait" && remedy.commands.length === 1) return FIX_LABELS.wait;
+  // Any further option is a choice, which only the description explains.
+  const isPlainWait = name === "wait" && options.every(option => ["--wait", "--sync"].includes(option));
+  if (isPlainWait && remedy.commands.length === 1) return FIX_LABELS.wait;
   if (description) return description[0].toUpperCase() + description.slice(1);
   return options.includes("--move") ? "Move the lock here" : FIX_LABELS[name] ?? "Fix";
 }
@@ -123,6 +133,7 @@ export function describeJob({commands, is_running: isRunning, result}) {
     rescue: result.files ? [
       result.files > 1 ? `Your versions of ${formatFileCount(result.files)} are set aside` : "Your version is set aside",
       `A copy is safe on the server, on ${result.branch}. Reload in your editor.`,
+      result.saved_paths && `You can put back ${formatFileNames(result.saved_paths)}.`,
     ] : ["Nothing to set aside"],
     restore: ["Your version is back", "Check it in your editor, and then submit it."],
   }[name] ?? ["Done", result.message];
