@@ -16,6 +16,7 @@ const (
 	// PushOptionOverwrite lets the holder's merge discard an edit.
 	PushOptionOverwrite = "overwrite"
 	// PushOptionLand lets a trunk gain unlanded edits without their own revisions or a later edit.
+	// As "land=COMMIT", it instead publishes that commit of another user's diverged push, and its ancestors.
 	PushOptionLand = "land"
 	// PushOptionBulk lets one push delete or rewind several refs that hold other users' unlanded commits.
 	PushOptionBulk = "bulk"

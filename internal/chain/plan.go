@@ -41,6 +41,9 @@ type Push struct {
 	// SubmitMerge is the merge that the server has made of a branch's tip and a submit, or oid.Zero. It has the
 	// tip's version of every file that the submit's commits do not change, so only their files are read.
 	SubmitMerge oid.ID
+	// ReplayMerges are the merges that the server has made of a branch's tip and a provisional push, which changes
+	// no unmergeable file. Each is checked like SubmitMerge.
+	ReplayMerges []oid.ID
 	// SkipsTrunkChanges makes a merge cost what its author changed: files that it only takes from
 	// the trunk are not read. Plan.ChangesUnmergeable then ignores them.
 	SkipsTrunkChanges bool

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
 )
 
 // RefuseChangeOnBothSides is the cause of a provisional push that diverges, because pusher has changed path in
@@ -52,13 +53,28 @@ func (repair CopyRepair) formatCommand() string {
 	return strings.Join(commands, " && ")
 }
 
-// RefuseDivergedCommit refuses a push whose tip has revision, a commit of a diverged push of pusher, who is not the caller.
-func RefuseDivergedCommit(revision, pusher string, repair CopyRepair) error {
-	return api.Refusef(api.CodeConflict, "This push would publish commit %.12s of %s, whose provisional push diverged and was left off its branch.\n"+
-		"Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
+// DivergedCommit is a commit of a diverged push of Pusher, or a copy of one.
+type DivergedCommit struct{ Revision, Pusher string }
+
+// RefuseDivergedCommits refuses a push whose tip has commits, which are other users' and listed oldest first.
+// Each is one of tips, or an ancestor of one.
+func RefuseDivergedCommits(commits []DivergedCommit, tips []oid.ID, repair CopyRepair) error {
+	var descriptions []string
+	for _, commit := range commits {
+		descriptions = append(descriptions, fmt.Sprintf("%.12s of %s", commit.Revision, FormatName(commit.Pusher)))
+	}
+	var message strings.Builder
+	fmt.Fprintf(&message, "This push would publish commit %s, whose provisional push diverged and was left off its branch.\n", descriptions[0])
+	if len(commits) > 1 {
+		fmt.Fprintf(&message, "The same holds for: %s\n", FormatList(descriptions[1:]))
+	}
+	fmt.Fprintf(&message, "Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
 		"Repeat your other commits without it, then push again:  %s\n"+
-		"Or, to publish that commit on purpose, pull and then run:  git push -o %s",
-		revision, FormatName(pusher), repair.formatCommand(), api.PushOptionLand)
+		"Or, to publish that work on purpose, pull and then run:  git push", repair.formatCommand())
+	for _, tip := range tips {
+		fmt.Fprintf(&message, " -o %s=%s", api.PushOptionLand, tip)
+	}
+	return api.Refusef(api.CodeConflict, "%s", message.String())
 }
 
 // RefuseCopyWithOriginal refuses a push whose tip has both originalRevision and copyRevision, which the server made of it.

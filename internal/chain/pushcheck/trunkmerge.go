@@ -108,7 +108,8 @@ func (e *Evaluation) findTrunkFork(step *step) (oid.ID, error) {
 }
 
 func (e *Evaluation) isSubmitMerge(step *step) bool {
-	return step.commit == e.Push.SubmitMerge && step.isNewCommit && step.spansUpdate
+	isSubmit := step.commit == e.Push.SubmitMerge && step.spansUpdate
+	return step.isNewCommit && (isSubmit || slices.Contains(e.Push.ReplayMerges, step.commit))
 }
 
 func (s *trunkMergeSearch) spendBudget(count int) error {

@@ -28,7 +28,10 @@ func (h *History) FindLFSObject(blob oid.ID) (id blobstore.ID, isPointer bool, e
 // through PurgeEpoch if the purge commits first, and through the deleted PurgeIntent otherwise.
 // A lock need not, since its base link is the trunk's version.
 func (h *History) GuardAgainstPurge(files []chain.FileUpdate, branches []chain.BranchPlan, isDryRun bool) error {
-	if _, hasPurges := h.Keys.PurgeEpoch().Get(h.Txn); !hasPurges {
+	if h.Txn != nil {
+		h.Keys.PurgeEpoch().Require(h.Txn)
+	}
+	if _, hasPurges := h.Keys.PurgeEpoch().Get(h.Reader); !hasPurges {
 		return nil
 	}
 	for _, update := range files {
@@ -62,7 +65,7 @@ func (h *History) guardVersion(path string, blob oid.ID, role string, isDryRun b
 	if tombstone, isPurged := h.Keys.Tombstone(id).Get(h.Reader); isPurged {
 		return refusePurgedVersion(path, role, tombstone)
 	}
-	if _, isIntended := h.Keys.PurgeIntent(id).Get(h.Reader); isIntended && !isDryRun {
+	if _, isIntended := h.Keys.PurgeIntent(id).Get(h.Reader); isIntended && !isDryRun && h.Txn != nil {
 		h.Keys.PurgeIntent(id).Delete(h.Txn)
 	}
 	return nil

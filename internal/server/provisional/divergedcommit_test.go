@@ -49,8 +49,10 @@ func TestDiscardedDivergedCommitIsPublishedOnlyByChoice(t *testing.T) {
 	carol.RunGit("push", "origin", ":"+repotest.ListDiverged(t, repository, "carol")[0].Ref)
 	bob.RunGit("pull", "--no-rebase", "--no-edit", "--strategy-option=ours")
 
-	bob.RunExpectingFailure("git push -o land", "git", "push")
+	choice := "land=" + carol.GetRevision("HEAD")
+	bob.RunExpectingFailure("git push -o "+choice, "git", "push")
+	bob.RunExpectingFailure("git push -o "+choice, "git", "push", "-o", "land")
 
-	bob.RunGit("push", "-o", "land")
+	bob.RunGit("push", "-o", choice)
 	repotest.RequireContent(t, repository.Clone("alice", "a"), repotest.Script, "carol\n")
 }

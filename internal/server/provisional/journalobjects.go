@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/gitsync"
 	"causal.example/causal/internal/server/push"
+	"causal.example/causal/internal/sets"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
@@ -115,17 +116,46 @@ func (s *Service) restoreObjects(ctx context.Context, entry *pushjournal.Entry) 
 	if err != nil {
 		return err
 	}
-	for _, object := range absent {
+	_, err = s.uploadAttachments(ctx, entry, absent)
+	return err
+}
+
+// uploadAttachments stores the journal's copies of objects, and returns those that are absent there, corrupt or purged.
+// Without such an object the replay is refused, and the commits are still kept.
+func (s *Service) uploadAttachments(
+	ctx context.Context, entry *pushjournal.Entry, objects []blobstore.Object,
+) (lostObjects []blobstore.Object, _ error) {
+	for _, object := range objects {
 		content, err := s.Journal.OpenAttachment(entry, object.ID.String())
 		if err == nil {
 			err = errors.Join(s.Objects.LFS.UploadLFS(ctx, entry.Repository, "", object, content), content.Close())
 		}
-		// Without the object the replay is refused, and the commits are still kept.
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrInvalidContent) && api.GetCode(err) != api.CodePurged {
-			return err
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blobstore.ErrInvalidContent) || api.GetCode(err) == api.CodePurged {
+			lostObjects = append(lostObjects, object)
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return lostObjects, nil
+}
+
+// missingCopiesError has LFS objects of which the journal may have the only intact copy.
+type missingCopiesError struct{ objects []blobstore.Object }
+
+func (e *missingCopiesError) Error() string {
+	return "no store has an intact copy of LFS object " + e.objects[0].ID.String()
+}
+
+// requireCopies returns a *missingCopiesError with the objects of entry that are in missingObjects and not in lostObjects.
+func requireCopies(entry *pushjournal.Entry, missingObjects, lostObjects []blobstore.Object) error {
+	isMissing, isLost := sets.FromSlice(missingObjects), sets.FromSlice(lostObjects)
+	objects := slices.DeleteFunc(slices.Clone(entry.LFSObjects), func(object blobstore.Object) bool {
+		return !isMissing[object] || isLost[object]
+	})
+	if len(objects) == 0 {
+		return nil
+	}
+	return &missingCopiesError{objects}
 }
 
 func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) error {

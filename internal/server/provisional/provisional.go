@@ -55,7 +55,7 @@ func (s *Service) JournalPush(ctx context.Context, request evaluation.Request, a
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
-		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.Options.Scope,
+		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.Options.Scope, LandedCommits: attempt.Options.LandedCommits,
 	}}
 	if attempt.Options.ParentScope == "" {
 		push.ScopeSequence = attempt.StartSequence
@@ -131,6 +131,9 @@ func (s *Service) appendProvisionalPush(
 		if input.Updates, err = s.checkProvisionalUpdates(objects, attempt); err != nil {
 			return err
 		}
+		if err := attempt.CheckRefs(current, attempt.Commands); err != nil {
+			return err
+		}
 		input.setNewBranchScopes(s.ListOrderedEntries(request.Repository))
 		input.smallPack, err = buildJournalPack(objects, rules, push.ListNewTips(attempt.Commands), earlier.Git)
 		return err
@@ -179,15 +182,12 @@ func (s *Service) checkProvisionalPush(current *evaluation.Session, attempt *pus
 		return err
 	}
 	rules.Ledger = provisionalLedger{evaluation.Ledger{Session: current, BaseTips: baseTips}, input.plans}
-	input.plan, err = attempt.PlanAllowedBranches(objects, rules, attempt.Commands)
-	if err != nil {
+	if err := attempt.Check(objects, rules, attempt.Commands); err != nil {
 		return err
 	}
+	input.plan = attempt.Plan
 	if input.plan.ChangesUnmergeable || len(input.plan.NewScopes) > 0 {
 		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
-	}
-	if err := attempt.RefuseCopiedOriginals(objects, input.plan.NewCommits); err != nil {
-		return err
 	}
 	added, err := push.ListNewObjects(objects, rules, push.ListNewTips(attempt.Commands))
 	if err != nil {
@@ -200,8 +200,10 @@ func (s *Service) checkProvisionalPush(current *evaluation.Session, attempt *pus
 	return err
 }
 
+// checkProvisionalUpdates also sets attempt.Journal.
 func (s *Service) checkProvisionalUpdates(objects *evaluation.History, attempt *push.Attempt) ([]pushjournal.Update, error) {
-	commands, provisionalTips := attempt.Commands, CollectTips(s.ListOrderedEntries(objects.Request.Repository))
+	attempt.Journal = s.summarizeJournal(objects.Session)
+	commands, provisionalTips := attempt.Commands, attempt.Journal.Tips
 	updates := make([]pushjournal.Update, len(commands))
 	for index, command := range commands {
 		if err := checkProvisionalUpdate(objects, command, provisionalTips); err != nil {
@@ -216,10 +218,7 @@ func (s *Service) checkProvisionalUpdates(objects *evaluation.History, attempt *
 			DeletionVersion: min(objects.Keys.BranchDeletion(command.Ref).GetVersion(objects.View), attempt.StartSequence),
 		}
 	}
-	if clashes := push.PlanRefCreations(objects.Session, commands, provisionalTips).Clashes; len(clashes) > 0 {
-		return nil, clashes[0].Refuse()
-	}
-	return updates, attempt.CheckRefNames(commands)
+	return updates, nil
 }
 
 // checkProvisionalUpdate requires a new branch, or a fast-forward from the tip

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -27,6 +28,20 @@ func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) err
 	if err := s.restoreObjects(ctx, entry); err != nil {
 		return err
 	}
+	err := s.replayOrDiverge(ctx, entry, nil)
+	missing, isMissing := errors.AsType[*missingCopiesError](err)
+	if !isMissing {
+		return err
+	}
+	lostObjects, err := s.uploadAttachments(ctx, entry, missing.objects)
+	if err != nil {
+		return err
+	}
+	return s.replayOrDiverge(ctx, entry, lostObjects)
+}
+
+// replayOrDiverge is one attempt of replayEntry. The journal has no intact copy of lostObjects.
+func (s *Service) replayOrDiverge(ctx context.Context, entry *pushjournal.Entry, lostObjects []blobstore.Object) error {
 	err := s.commitOnce(ctx, entry, func(current *evaluation.Session, workspace *gitstore.Incoming) (*push.Attempt, error) {
 		return s.replayPush(current, entry, workspace)
 	})
@@ -35,7 +50,7 @@ func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) err
 		return err
 	}
 	return s.commitOnce(ctx, entry, func(current *evaluation.Session, workspace *gitstore.Incoming) (*push.Attempt, error) {
-		return keepDiverged(current, entry, workspace, cause)
+		return keepDiverged(current, entry, workspace, cause, lostObjects)
 	})
 }
 
@@ -126,10 +141,9 @@ func (s *Service) replayPush(current *evaluation.Session, entry *pushjournal.Ent
 	if err != nil {
 		return nil, err
 	}
-	attempt := &push.Attempt{Options: push.Options{Scope: entry.Scope}, Incoming: workspace, IsServerMade: true}
+	attempt := &push.Attempt{Options: push.Options{Scope: entry.Scope, LandedCommits: entry.LandedCommits}, Incoming: workspace, IsServerMade: true}
 	attempt.JournaledScopes, attempt.HasInferredScopes = map[string]string{}, entry.ScopeSequence != 0
 	attempt.ClientTips = map[string]oid.ID{}
-	var automaticMerges []oid.ID
 	for index, update := range entry.Updates {
 		attempt.ClientTips[string(update.Ref)] = cmp.Or(update.SubmittedTip, update.NewTip)
 		if !isDefaultScopeOutdated(current, entry, update) {
@@ -152,9 +166,10 @@ func (s *Service) replayPush(current *evaluation.Session, entry *pushjournal.Ent
 		if err != nil {
 			return nil, err
 		}
-		automaticMerges = append(automaticMerges, replay.automaticMerges...)
+		attempt.ReplayMerges = append(attempt.ReplayMerges, replay.automaticMerges...)
 		attempt.Commands = append(attempt.Commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
 		if isCopy {
+			current.Keys.DivergenceEpoch().Put(current.Txn, state.Marker{})
 			if err := recordRevision(objects, string(update.Ref), update.NewTip, ref.Tip, newTip); err != nil {
 				return nil, err
 			}
@@ -167,7 +182,10 @@ func (s *Service) replayPush(current *evaluation.Session, entry *pushjournal.Ent
 	if err := attempt.Evaluate(current); err != nil {
 		return attempt, err
 	}
-	for _, merge := range automaticMerges {
+	if err := s.requireEarlierReplays(current, entry, attempt.Plan.NewCommits); err != nil {
+		return attempt, err
+	}
+	for _, merge := range attempt.ReplayMerges {
 		current.Keys.CommitPusher(merge).Put(current.Txn, automaticMergePusher)
 	}
 	recordScopeOverrides(current, entry, attempt.Plan)
@@ -244,8 +262,11 @@ func refuseRewrittenBranch(update pushjournal.Update) error {
 	return api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(string(update.Ref)))
 }
 
-// keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
-func keepDiverged(current *evaluation.Session, entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) (*push.Attempt, error) {
+// keepDiverged stores the commits of entry, unchecked, under DivergedPrefix. Its caller then removes entry, so it
+// returns a *missingCopiesError if the replicas lack an LFS object of entry that is not one of lostObjects.
+func keepDiverged(
+	current *evaluation.Session, entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error, lostObjects []blobstore.Object,
+) (*push.Attempt, error) {
 	attempt := &push.Attempt{Options: push.Options{AllowsMissingLFS: true}, Incoming: workspace, IsServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
 	rules, objects, err := current.OpenRules(workspace)
@@ -271,7 +292,9 @@ func keepDiverged(current *evaluation.Session, entry *pushjournal.Entry, workspa
 		if err := cmp.Or(err, recordJournaledCopies(objects, update)); err != nil {
 			return nil, err
 		}
-		push.RecordPushers(current, commits, attempt.Options)
+		if err := push.MarkDivergedCommits(objects, commits); err != nil {
+			return nil, err
+		}
 		current.Keys.DivergedRef(entry.User, name).Put(current.Txn, diverged)
 		current.Keys.DivergedBranch(entry.User, diverged.Branch).Put(current.Txn, state.Marker{})
 		if _, err := evaluation.CheckRole(current.Txn, current.Request, state.RoleWrite); err != nil {
@@ -280,7 +303,10 @@ func keepDiverged(current *evaluation.Session, entry *pushjournal.Entry, workspa
 			}
 		}
 	}
-	return attempt, attempt.Evaluate(current)
+	if err := attempt.Evaluate(current); err != nil || attempt.Prepared == nil {
+		return attempt, err
+	}
+	return attempt, requireCopies(entry, attempt.Prepared.MissingLFSObjects, lostObjects)
 }
 
 // listUnacceptedCommits returns the commits that update adds to its OldTip, and that no branch has accepted.

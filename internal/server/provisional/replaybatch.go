@@ -113,7 +113,7 @@ func (b *replayBatch) evaluateEntry(
 	})
 	if cause := evaluation.ConvertError(err); isPermanentRefusal(cause) {
 		err = txn.Try(func() (err error) {
-			attempt, err = keepDiverged(current, entry, workspace, cause)
+			attempt, err = keepDiverged(current, entry, workspace, cause, nil)
 			return err
 		})
 	}

@@ -71,6 +71,13 @@ func (p *replayProgress) getFailure(entry *pushjournal.Entry) (failure replayFai
 	return failure, hasFailed
 }
 
+func (p *replayProgress) hasFailures() bool {
+	for range p.failures.Range {
+		return true
+	}
+	return false
+}
+
 // selectDue returns the entries that can be replayed now, in order. It leaves out an entry that
 // waits for its next attempt, and the later ones that depend on it.
 func (p *replayProgress) selectDue(entries []*pushjournal.Entry) (due []*pushjournal.Entry) {

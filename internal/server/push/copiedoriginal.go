@@ -99,18 +99,25 @@ func planCopyRepair(objects *evaluation.History, command gitproto.Command, newCo
 	if err != nil {
 		return repair, err
 	}
-	for _, commit := range accepted {
-		repair.AcceptedRevisions = append(repair.AcceptedRevisions, commit.String())
-	}
+	// The cure must not merge an accepted commit that only a diverged merge has brought.
+	isKept := map[oid.ID]bool{command.New: true}
 	for _, commit := range commits {
 		parents, parentsError := objects.Git.GetParents(commit)
 		copied, copyError := findCopyBesideOriginal(objects, command, commit)
-		if err := cmp.Or(parentsError, copyError); err != nil {
+		foreignPusher, pusherError := findForeignPusher(objects, command, commit)
+		if err := cmp.Or(parentsError, copyError, pusherError); err != nil {
 			return repair, err
 		}
-		pusher, isDiverged := objects.Keys.CommitPusher(commit).Get(objects.Reader)
-		if len(parents) < 2 && copied.IsZero() && (!isDiverged || pusher == objects.Request.Caller.Name) {
+		for index, parent := range parents {
+			isKept[parent] = isKept[parent] || index == 0 || foreignPusher == ""
+		}
+		if len(parents) < 2 && copied.IsZero() && foreignPusher == "" {
 			repair.OtherRevisions = append(repair.OtherRevisions, commit.String())
+		}
+	}
+	for _, commit := range accepted {
+		if isKept[commit] {
+			repair.AcceptedRevisions = append(repair.AcceptedRevisions, commit.String())
 		}
 	}
 	if base.IsZero() && len(accepted) == 0 {

@@ -40,6 +40,8 @@ type Options struct {
 	overwrite bool
 	land      bool
 	isBulk    bool
+	// LandedCommits are the arguments of api.PushOptionLand.
+	LandedCommits []oid.ID
 	// ParentScope is the argument of api.PushOptionParentScope.
 	ParentScope string
 	// reportsVersion is api.PushOptionVersion.
@@ -62,6 +64,12 @@ func ParseOptions(values []string) (Options, error) {
 			options.overwrite = true
 		case name == api.PushOptionLand && argument == "":
 			options.land = true
+		case name == api.PushOptionLand:
+			commit, err := oid.Parse(strings.ToLower(argument))
+			if err != nil || commit.IsZero() {
+				return options, api.Refusef(api.CodeInvalid, "Push option %q needs a full commit id of 40 digits.", value)
+			}
+			options.LandedCommits = append(options.LandedCommits, commit)
 		case name == api.PushOptionVersion && argument == "":
 			options.reportsVersion = true
 		case name == api.PushOptionBulk && argument == "":
@@ -78,7 +86,7 @@ func ParseOptions(values []string) (Options, error) {
 			options.importScopes += " " + argument
 		default:
 			return options, api.Refusef(api.CodeInvalid,
-				"Push option %q is unknown. The options are unlock, overwrite, land, bulk and scope=NAME.", value)
+				"Push option %q is unknown. The options are unlock, overwrite, land, land=COMMIT, bulk and scope=NAME.", value)
 		}
 	}
 	return options, nil

@@ -16,7 +16,6 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/linkreport"
 	"causal.example/causal/internal/server/pushlog"
-	"causal.example/causal/internal/server/quota"
 	"causal.example/causal/internal/server/refname"
 	"causal.example/causal/internal/server/spelling"
 	"causal.example/causal/internal/storage/gitstore"
@@ -44,6 +43,10 @@ type Attempt struct {
 	ClientTips map[string]oid.ID
 	// SubmitMerge implements chain.Push.SubmitMerge.
 	SubmitMerge oid.ID
+	// ReplayMerges implements chain.Push.ReplayMerges.
+	ReplayMerges []oid.ID
+	// Journal is set in the check of a provisional push.
+	Journal JournalSummary
 	// StartSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	StartSequence uint64
 
@@ -71,12 +74,6 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if p.Options.Scope == "" && !s.IsCurrent() && slices.ContainsFunc(commands, refname.IsBranchCreation) {
 		return evaluation.ErrNeedsCurrentView
 	}
-	if err := p.checkRefQuota(s, commands); err != nil {
-		return err
-	}
-	if err := p.checkRefCreations(s, commands); err != nil {
-		return err
-	}
 	rules, objects, err := s.OpenRules(p.Incoming)
 	if err != nil {
 		return err
@@ -84,19 +81,7 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if p.Prepared != nil {
 		objects.Prepared = &p.Prepared.PreparedContent
 	}
-	if p.Plan, err = p.PlanAllowedBranches(objects, rules, commands); err != nil {
-		return err
-	}
-	if err := protectRefs(objects, p.Plan, commands, p.Options); err != nil {
-		return err
-	}
-	if err := p.refuseUnauthorizedCommits(objects, rules); err != nil {
-		return err
-	}
-	if err := p.RefuseCopiedOriginals(objects, p.Plan.NewCommits); err != nil {
-		return err
-	}
-	if err := objects.GuardAgainstPurge(p.Plan.Files, p.Plan.Branches, p.Options.IsDryRun); err != nil {
+	if err := p.Check(objects, rules, commands); err != nil {
 		return err
 	}
 	if p.Options.IsDryRun {
@@ -108,6 +93,9 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	}
 	p.Messages = append(p.Messages, describePlan(p.Plan)...)
 	if err := p.replacePrivateBranch(s, objects.Git); err != nil {
+		return err
+	}
+	if err := p.unmarkPublishedCommits(objects); err != nil {
 		return err
 	}
 	WritePlan(s, p.Plan)
@@ -175,7 +163,7 @@ func (p *Attempt) PlanBranches(objects *evaluation.History, rules chain.Rules, c
 		// A replay has passed that check as a provisional push, with options that the journal omits.
 		Land: p.Options.land || p.IsServerMade,
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
-		SkipsTrunkChanges: objects.Txn != nil && !p.Options.IsImport, SubmitMerge: p.SubmitMerge,
+		SkipsTrunkChanges: objects.Txn != nil && !p.Options.IsImport, SubmitMerge: p.SubmitMerge, ReplayMerges: p.ReplayMerges,
 	}
 	for _, command := range commands {
 		if !refname.IsBranch(command.Ref) {
@@ -198,6 +186,9 @@ func (p *Attempt) PlanBranches(objects *evaluation.History, rules chain.Rules, c
 	plan, err := evaluation.BatchLFSNeeds(objects.Session, func() (*chain.Plan, error) { return pushcheck.EvaluatePush(rules, push) })
 	if err == nil && objects.Txn != nil {
 		return plan, spelling.CheckPushedSpellings(objects, plan)
+	}
+	if err == nil {
+		return plan, p.startAtJournaledTips(objects, plan)
 	}
 	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal && !p.SubmitMerge.IsZero() {
 		// The pusher never gets a refused merge, so advice names the submitted commit.
@@ -237,18 +228,6 @@ func describePlan(plan *chain.Plan) []string {
 		}
 	}
 	return append(messages, describeLandedEdits(plan)...)
-}
-
-// checkRefQuota counts only creations, so a user above the quota can still update and delete refs.
-// A replay is exempt because its push was acknowledged, and an import because an admin has chosen its size.
-func (p *Attempt) checkRefQuota(s *evaluation.Session, commands []gitproto.Command) error {
-	var added state.Usage
-	for _, command := range commands {
-		if command.Old.IsZero() && !p.IsServerMade && !p.Options.IsImport {
-			added = added.Add(state.GetRefUsage(command.Ref), 1)
-		}
-	}
-	return quota.Check(s, state.ResourceRefs, added)
 }
 
 // Git repeats a push by itself if the connection closes before the reply, and others may have pushed in between.

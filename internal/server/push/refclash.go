@@ -174,12 +174,19 @@ func (p *Attempt) checkRefCreations(s *evaluation.Session, commands []gitproto.C
 	if err := p.CheckRefNames(commands); err != nil {
 		return err
 	}
-	creations := PlanRefCreations(s, commands, s.PendingTips)
+	pendingTips := s.PendingTips
+	if s.Txn == nil {
+		pendingTips = p.Journal.Tips
+	}
+	creations := PlanRefCreations(s, commands, pendingTips)
 	for _, clash := range creations.Clashes {
 		if !p.Options.IsImport || !clash.isSpellingOnly() {
 			return clash.Refuse()
 		}
 		p.Messages = append(p.Messages, fmt.Sprintf("ref clash: %s and %s", clash.created.name, clash.other.name))
+	}
+	if s.Txn == nil {
+		return nil
 	}
 	for _, key := range creations.directoryKeys {
 		s.Keys.RefPathCreation(key).Require(s.Txn)

@@ -21,16 +21,21 @@ import (
 
 // GetUnauthorizedKey returns a key that commit shares with its rebased and cherry-picked copies.
 func GetUnauthorizedKey(current *evaluation.Session, commit *object.Commit) state.Key[state.UnauthorizedCommit] {
+	return current.Keys.UnauthorizedCommit(formatCommitIdentity(commit))
+}
+
+// formatCommitIdentity returns the fields of commit that a rebase keeps.
+func formatCommitIdentity(commit *object.Commit) string {
 	subject, _, _ := strings.Cut(commit.Message, "\n")
-	return current.Keys.UnauthorizedCommit(fmt.Sprintln(commit.Author.Email, commit.Author.Time.Unix(), subject))
+	return fmt.Sprintln(commit.Author.Email, commit.Author.Time.Unix(), subject)
 }
 
 // RefuseUnauthorizedCommits applies the function RefuseUnauthorizedCommits to the new commits of each branch in p.plan.
-func (p *Attempt) refuseUnauthorizedCommits(objects *evaluation.History, rules chain.Rules) error {
+func (p *Attempt) refuseUnauthorizedCommits(objects *evaluation.History, rules chain.Rules, newCommits []oid.ID) error {
 	if _, exists := objects.Keys.UnauthorizedCommitMarker().Get(objects.Reader); !exists {
 		return nil
 	}
-	isNew := sets.FromSlice(p.Plan.NewCommits)
+	isNew := sets.FromSlice(newCommits)
 	for _, branch := range p.Plan.Branches {
 		commits, err := objects.Git.ListCommits(objects.Context, []oid.ID{branch.NewTip}, func(commit oid.ID) (bool, error) {
 			return !isNew[commit], nil

@@ -47,6 +47,8 @@ type Entry struct {
 	// ScopeSequence is the sequence number of the state from which each NewBranchScope was inferred.
 	// It is 0 if the push had the option "parent-scope".
 	ScopeSequence uint64 `json:"scope_sequence,omitempty"`
+	// LandedCommits are the arguments of the push option "land".
+	LandedCommits []oid.ID `json:"landed_commits,omitempty"`
 	// LFSObjects are referenced by neither the replicated state nor an earlier entry.
 	LFSObjects []blobstore.Object `json:"lfs_objects,omitempty"`
 }

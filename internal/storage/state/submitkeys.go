@@ -35,3 +35,21 @@ func (r RepositoryKeys) UnauthorizedCommitMarker() Key[Marker] {
 func (r RepositoryKeys) SubmitBase(refName string, commit oid.ID) Key[oid.ID] {
 	return Key[oid.ID]{joinKey(tableSubmitted, string(r), "base", refName) + string(commit[:])}
 }
+
+// DivergedCommit identifies the copies of a commit of a diverged push.
+type DivergedCommit struct {
+	Pusher string `cbor:"1,keyasint"`
+	// PathHashes has the CRC-32 of paths that the commit changes.
+	PathHashes []uint32 `cbor:"2,keyasint"`
+}
+
+// DivergedCommits names the records for identity, which is a text of the fields that a rebase keeps.
+func (r RepositoryKeys) DivergedCommits(identity string) Key[[]DivergedCommit] {
+	hash := sha256.Sum256([]byte(identity))
+	return Key[[]DivergedCommit]{joinKey(tableSubmitted, string(r), "diverged") + string(hash[:])}
+}
+
+// DivergenceEpoch is rewritten by each replay that diverges or copies commits. It stands for their records in a push's read set.
+func (r RepositoryKeys) DivergenceEpoch() Key[Marker] {
+	return Key[Marker]{joinKey(tableSubmitted, string(r), "divergence-epoch")}
+}

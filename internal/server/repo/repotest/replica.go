@@ -62,6 +62,9 @@ type Replica struct {
 	ProposeDelay                   time.Duration
 	CommandCount, CommandByteCount atomic.Int64
 
+	// IsCutOff makes the replica act without a majority. IsCatchingUp only postpones its replays.
+	IsCutOff, IsCatchingUp atomic.Bool
+
 	logMutex sync.Mutex
 	// BeforePropose runs once, before the next command is applied.
 	BeforePropose atomic.Pointer[func()]
@@ -111,15 +114,23 @@ func StartReplica(t testing.TB) *Replica {
 func (r *Replica) GetStatus() consensus.Status {
 	member := consensus.MemberStatus{Member: consensus.Member{Name: "a", Role: consensus.RoleVoter}, IsReachable: true}
 	return consensus.Status{
-		Name: "a", Leader: "a", HasQuorum: true, IsCaughtUp: true, Members: []consensus.MemberStatus{member},
+		Name: "a", Leader: "a", HasQuorum: !r.IsCutOff.Load(), IsCaughtUp: !r.IsCatchingUp.Load(), Members: []consensus.MemberStatus{member},
 	}
 }
 
-// ReadBarrier implements state.Log. The local state is always current.
-func (r *Replica) ReadBarrier(context.Context) error { return nil }
+// ReadBarrier implements state.Log. With a majority, the local state is always current.
+func (r *Replica) ReadBarrier(context.Context) error {
+	if r.IsCutOff.Load() {
+		return consensus.ErrNoQuorum
+	}
+	return nil
+}
 
 // Propose implements state.Log, and runs the hooks around command.
 func (r *Replica) Propose(_ context.Context, command []byte) (uint64, error) {
+	if r.IsCutOff.Load() {
+		return 0, consensus.ErrNoQuorum
+	}
 	if hook := r.BeforePropose.Swap(nil); hook != nil {
 		(*hook)()
 	}
