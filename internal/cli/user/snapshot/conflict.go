@@ -19,6 +19,8 @@ const (
 	binaryProbeSize = 8000
 	// maxCommittedTextSize is the size in bytes of the largest committed file that is searched for markers.
 	maxCommittedTextSize = 64 << 20
+	// minMarkerSize is Git's default length of a conflict marker.
+	minMarkerSize = 7
 )
 
 // UnmergedFile is a conflict in the index. A side that lacks the file is absent.
@@ -78,18 +80,24 @@ func HasConflictMarkers(content io.Reader) bool {
 	if isBinary(reader) {
 		return false
 	}
-	markers := []string{"<<<<<<< ", "=======", ">>>>>>> "}
+	markers := "<=>"
 	for isLineStart := true; len(markers) > 0; {
 		line, isPartial, err := reader.ReadLine()
 		if err != nil {
 			return false
 		}
-		if isLineStart && bytes.HasPrefix(line, []byte(markers[0])) {
+		if isLineStart && isMarkerLine(line, markers[0]) {
 			markers = markers[1:]
 		}
 		isLineStart = !isPartial
 	}
 	return true
+}
+
+// isMarkerLine accepts a run of minMarkerSize or more of character. Git writes longer ones for nested conflicts, and for conflict-marker-size.
+func isMarkerLine(line []byte, character byte) bool {
+	rest := bytes.TrimLeft(line, string(character))
+	return len(line)-len(rest) >= minMarkerSize && (character == '=' || bytes.HasPrefix(rest, []byte(" ")))
 }
 
 // ReadSmallWorkingFile returns nil unless path is a readable regular file of at most maxSize bytes.
