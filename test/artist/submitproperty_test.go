@@ -225,12 +225,29 @@ func (w *submitWalk) hasConflict() bool {
 	return false
 }
 
+// hasRevertOfChangedFile reports whether alice's unlanded changes restore a file that the branch has changed.
+// isDropped reports that the branch has a version which she has undone, and which a merge would keep.
+func (w *submitWalk) hasRevertOfChangedFile() (hasRevert, isDropped bool) {
+	for path, line := range w.getUnlandedBase() {
+		if theirs := w.branchFiles[path]; theirs != line && w.localFiles[path] == line {
+			hasRevert = true
+			isDropped = isDropped || slices.ContainsFunc(w.changes[w.landedCount:], func(change fileContents) bool {
+				ours, isChanged := change[path]
+				return isChanged && ours == theirs
+			})
+		}
+	}
+	return hasRevert, isDropped
+}
+
 // submitToMajority runs a git command as alice, and checks the branch against its exit status.
 func (w *submitWalk) submitToMajority(arguments ...string) (isAcknowledged bool) {
 	output, err := w.alice.TryRun("git", arguments...)
 	w.logStep(arguments, output)
 	if err == nil {
 		require.False(w.alice.t, w.hasConflict(), "%s: a submit that overwrites bob's change was accepted: %s", w.branch, w.steps)
+		_, isDropped := w.hasRevertOfChangedFile()
+		require.False(w.alice.t, isDropped, "%s: a submit whose revert was dropped was accepted: %s", w.branch, w.steps)
 		w.branchFiles = w.mergeChanges(w.branchFiles, w.landedCount, len(w.changes))
 		w.revertibleLines = w.getUnlandedBase()
 		w.landedCount = len(w.changes)
@@ -239,7 +256,7 @@ func (w *submitWalk) submitToMajority(arguments ...string) (isAcknowledged bool)
 	return err == nil
 }
 
-// submitUntilLanded submits with stock Git or git causal, which must refuse only a true conflict.
+// submitUntilLanded submits with stock Git or git causal, which must refuse only a true conflict, or a revert of a file that the branch has changed.
 func (w *submitWalk) submitUntilLanded() {
 	if w.random.IntN(4) == 0 && !w.hasOverlap() {
 		w.logStep("pull")
@@ -256,7 +273,8 @@ func (w *submitWalk) submitUntilLanded() {
 	}
 	w.mergeBranchSometimes()
 	isAcknowledged := w.submitToMajority("causal", "submit")
-	require.True(w.alice.t, isAcknowledged || w.hasConflict(), "%s: a submit without a conflict was refused: %s", w.branch, w.steps)
+	hasRevert, _ := w.hasRevertOfChangedFile()
+	require.True(w.alice.t, isAcknowledged || w.hasConflict() || hasRevert, "%s: a submit without a conflict was refused: %s", w.branch, w.steps)
 	w.resetAlice()
 }
 

@@ -76,7 +76,7 @@ func (p *Planner) landCommit(
 		}
 		merged := commit
 		if err == nil && !tip.IsZero() {
-			merged, tip, err = mergeSubmit(ctx, p.repo, p.server, current, isStale, commit, tip)
+			merged, tip, err = mergeSubmit(ctx, p.repo, p.server, current, isStale, commit, tip, options)
 		}
 		switch {
 		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !isAcceptable(ctx, p.repo, p.server, current.Scope, tip, merged)):

@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gittransfer"
+	"causal.example/causal/internal/cli/user/guard"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/rewrite"
 	"causal.example/causal/internal/git/oid"
@@ -32,6 +34,7 @@ func selectMergeTip(ctx context.Context, server *connection.Connection, branch a
 // the parents tip and commit, or the one of them that contains the other.
 func mergeSubmit(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, branch api.Branch, isStale bool, commit, fetchedTip oid.ID,
+	options commandline.SubmitOptions,
 ) (merged, tip oid.ID, err error) {
 	if tip, isStale, err = selectMergeTip(ctx, server, branch, isStale, fetchedTip); err != nil {
 		return oid.Zero, oid.Zero, err
@@ -56,8 +59,10 @@ func mergeSubmit(
 	if err != nil {
 		return oid.Zero, tip, err
 	}
-	merged, err = rewrite.CommitSubmitMerge(ctx, repo, merge, resolution)
-	return merged, tip, err
+	if merged, err = rewrite.CommitSubmitMerge(ctx, repo, merge, resolution); err != nil {
+		return oid.Zero, tip, err
+	}
+	return merged, tip, guard.RefuseDroppedReverts(ctx, repo, commit, tip, merged, options)
 }
 
 // confirmLandedSubmit returns the revision by which a submit has landed, although none of its pushes was acknowledged.

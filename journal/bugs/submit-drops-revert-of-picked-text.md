@@ -1,0 +1,17 @@
+# `submit` acknowledged a revert of text and dropped it
+
+**Found by** a model tester who compared this release with eb6fd39c.
+
+**Symptom.** A colleague cherry-picked a commit to `main`, its author undid part of it and submitted. The output was "Submitted", and both `main` and her clone had the change again.
+
+**Cause.** The server refuses that overlap, and the client then merged three ways. A change and its revert are no change for such a merge.
+
+**Fix.** After that merge, the client redoes each change that the submitted commits undo, and applies the revert to the result. If that changes the result or conflicts, it pushes nothing.
+It prints both choices; the first cherry-picks a commit with just the revert.
+
+**Rejected.** Applying the revert unasked: the colleague may have made the same change independently. Comparing whole files with the merge base: that misses the revert of one line, and refuses an edit of other lines.
+
+**Cost.** Up to two runs of `git merge-file` for each commit that changes a file which both sides have changed, and only if the client merges.
+
+**Tests.** `TestSubmitDropsNoRevertOfAChangeThatAnotherUserHasPicked`, `TestSubmitMergesARevertBesideAnEditOfOtherLines`.
+The oracle of `TestRandomSubmitsLeaveTheContentThatUsersSent` required the dropped revert, as Git's result. It now forbids it, and allows this refusal.
