@@ -13,9 +13,12 @@ import (
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/conversion"
+	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
@@ -28,21 +31,51 @@ var plainExtensionPattern = regexp.MustCompile(`^\.\w+$`)
 // RefuseCorruptions refuses a submit of binary files that Git converts as text, among changes and the user's unpushed commits.
 // Staging leaves the working file intact, so it also shows what a commit has lost.
 func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change) error {
+	paths, lines, err := findCorruptions(ctx, repo, options, changes, " "+corruptionConsequence)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return advice.Refuse(refusal.CodeLocalEdits, lines)
+}
+
+// MarkCorruptions corrects the reports of the files that RefuseCorruptions refuses. changes are all uncommitted ones.
+func MarkCorruptions(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, changes []snapshot.Change, reports []filestate.FileReport) error {
+	if repo.GetOperationInProgress() != "" {
+		return nil // No submit is possible yet.
+	}
+	paths, lines, err := findCorruptions(ctx, repo, commandline.SubmitOptions{}, changes, "")
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	isCorrupted := pathspec.MatchFiles(paths)
+	for index := range reports {
+		if isCorrupted(reports[index].Path) {
+			reports[index].IsSafeToPush = false
+		}
+	}
+	notice.NotifyInfo(reporter, lines)
+	return nil
+}
+
+// findCorruptions returns the files of RefuseCorruptions, and their explanation, in which consequence follows the fact.
+func findCorruptions(
+	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change, consequence string,
+) ([]string, advice.Message, error) {
 	paths := sliceutil.MapSlice(changes, GetChangedPath)
 	if head := repo.Head; head != repo.SharedBase && !head.IsZero() {
 		differences, err := snapshot.ListOwnDifferences(ctx, repo, head)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		paths = append(paths, trees.ListPaths(differences)...)
 	}
 	paths = sliceutil.ListDistinct(paths)
 	corruptions, err := snapshot.FindCorruptions(ctx, repo, paths)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if len(corruptions) > 0 {
-		return explainCorruptions(corruptions, options, repo.GetRelativePath)
+		return slices.Collect(maps.Keys(corruptions)), explainCorruptions(corruptions, options, repo.GetRelativePath, consequence), nil
 	}
 	isUnstaged := map[string]bool{}
 	for _, change := range changes {
@@ -50,10 +83,12 @@ func RefuseCorruptions(ctx context.Context, repo *gitrepo.Repository, options co
 	}
 	paths, err = snapshot.ListConvertedFiles(repo, slices.DeleteFunc(paths, func(path string) bool { return isUnstaged[path] }))
 	if err != nil || len(paths) == 0 {
-		return err
+		return nil, nil, err
 	}
-	return advice.Refuse(refusal.CodeLocalEdits, "Git converted line ends in the binary content of "+refusal.SummarizePaths(paths)+" when it was staged. "+corruptionConsequence,
-		advice.NewRemedy("Stage its exact bytes, and submit again", buildRestageCommand(paths, nil, options, repo.GetRelativePath)))
+	return paths, advice.Message{
+		"Git converted the binary content of " + refusal.SummarizePaths(paths) + " as text when it was staged." + consequence,
+		advice.NewRemedy("Stage its exact bytes, and submit again", buildRestageCommand(paths, nil, options, repo.GetRelativePath)),
+	}, nil
 }
 
 // RefuseOversizedFiles refuses changes whose commit no server would accept, before Git spends minutes on storing them.
@@ -84,7 +119,7 @@ func buildRestageCommand(paths, attributesPaths []string, options commandline.Su
 		advice.Run("git add --sparse --renormalize --").WithPathspecs(paths...), options.BuildCommitCommand())
 }
 
-func explainCorruptions(corruptions map[string]conversion.Corruption, options commandline.SubmitOptions, getRelativePath func(string) string) error {
+func explainCorruptions(corruptions map[string]conversion.Corruption, options commandline.SubmitOptions, getRelativePath func(string) string, consequence string) advice.Message {
 	paths := slices.Sorted(maps.Keys(corruptions))
 	var causes, lines, attributesPaths []string
 	for _, filePath := range paths {
@@ -97,7 +132,8 @@ func explainCorruptions(corruptions map[string]conversion.Corruption, options co
 		lines = append(lines, refusal.FormatAttributesAdvice(attributesPath, pattern+" "+corruption.Override))
 	}
 	causes, lines, attributesPaths = sliceutil.ListDistinct(causes), sliceutil.ListDistinct(lines), sliceutil.ListDistinct(attributesPaths)
-	return advice.Refuse(refusal.CodeLocalEdits,
-		"Git would corrupt the binary content of "+refusal.SummarizePaths(paths)+", because of the attribute "+strings.Join(causes, " or ")+". "+corruptionConsequence,
-		lines, advice.NewRemedy("Then submit again", buildRestageCommand(paths, attributesPaths, options, getRelativePath)))
+	return advice.Message{
+		"Git would corrupt the binary content of " + refusal.SummarizePaths(paths) + ", because of the attribute " + strings.Join(causes, " or ") + "." + consequence,
+		lines, advice.NewRemedy("Then submit again", buildRestageCommand(paths, attributesPaths, options, getRelativePath)),
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/user/conversion"
+	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 )
 
@@ -73,23 +75,58 @@ func findFileCorruption(absolutePath string, attributes conversion.Attributes) (
 	return conversion.FindCorruption(attributes, file)
 }
 
-// ListConvertedFiles returns the binary working files among paths whose staged version has other line ends.
+// ListConvertedFiles returns the binary working files among paths whose staged version is the result of a conversion.
 // An attribute that has since been corrected leaves such a version, and Git takes the file for unchanged.
 func ListConvertedFiles(repo *gitrepo.Repository, paths []string) ([]string, error) {
 	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !IsBinaryOnDisk(repo, path) })
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	staged, err := ReadStagedFiles(repo, paths)
-	return ListFilePaths(slices.DeleteFunc(staged, func(file trees.File) bool {
-		similarity := conversion.Different // It stays so if the file or the blob cannot be read.
-		return !file.Mode.IsRegular() || !testWorkingFile(repo, file.Path, func(working io.Reader) bool {
-			return repo.Objects.StreamBlob(file.ID, func(blob io.Reader, _ int64) (err error) {
-				similarity, err = conversion.Compare(blob, working)
-				return err
-			}) == nil && similarity == conversion.EqualWithoutCR
-		})
-	})), err
+	index, err := repo.Index.Read()
+	if err != nil {
+		return nil, err
+	}
+	hasher, err := newFileHasher(repo, index, false)
+	if err != nil {
+		return nil, err
+	}
+	var convertedPaths []string
+	for _, path := range paths {
+		isConverted, err := hasher.isStagedConverted(path)
+		if err != nil {
+			return nil, err
+		}
+		if isConverted {
+			convertedPaths = append(convertedPaths, path)
+		}
+	}
+	return convertedPaths, nil
+}
+
+// isStagedConverted returns false if the file or its blob cannot be read.
+func (h fileHasher) isStagedConverted(path string) (bool, error) {
+	entry, err := h.index.LookUp(path, h.repo.Objects.ReadTree)
+	if err != nil || !GetFile(entry).Mode.IsRegular() || entry.IntentToAdd {
+		return false, err
+	}
+	similarity := conversion.Different
+	isCompared := testWorkingFile(h.repo, path, func(working io.Reader) bool {
+		return h.repo.Objects.StreamBlob(entry.ID, func(blob io.Reader, _ int64) (err error) {
+			similarity, err = conversion.Compare(blob, working)
+			return err
+		}) == nil
+	})
+	if !isCompared || similarity != conversion.Different {
+		return isCompared && similarity != conversion.Equal, nil
+	}
+	// The stat data shows that nobody has saved the file since Git made other bytes of it, as with an encoding.
+	info, statError := h.repo.GetWorktree().Lstat(path)
+	isUnsaved := statError == nil && entry.Stat.Matches(gitindex.NewStat(info)) && !h.index.IsRacy(entry)
+	if _, isPointer := lfspointer.Parse(ReadLocalPointer(h.repo, entry.ID)); isPointer || !isUnsaved {
+		return false, nil
+	}
+	current, err := h.findConversion(path)
+	return current != customConversion && current != otherConversion, err
 }
 
 // storeUnconvertedFiles gives each file that a conversion has corrupted, or would corrupt, a blob with exactly its bytes.
