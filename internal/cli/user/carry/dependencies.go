@@ -49,3 +49,31 @@ func (h *History) FindNeeded(isSelected func(filekey.Key) bool) map[filekey.Key]
 	maps.DeleteFunc(isNeeded, func(key filekey.Key, _ bool) bool { return h.Files[key].Path == "" })
 	return isNeeded
 }
+
+// ForgetDependencies removes the dependencies of the files in isDecided, for which a new carry records a later choice.
+// Another file may have reached its own dependencies through one of them, so it inherits those. Remove stores the result.
+func (h *History) ForgetDependencies(isDecided map[filekey.Key]bool) {
+	var forgotten []filekey.Key
+	for key := range isDecided {
+		forgotten = append(forgotten, h.dependencies[key]...)
+		delete(h.dependencies, key)
+	}
+	forgotten = slices.DeleteFunc(forgotten, func(key filekey.Key) bool { return isDecided[key] })
+	if len(forgotten) == 0 {
+		return
+	}
+	for key, dependencies := range h.dependencies {
+		if slices.ContainsFunc(dependencies, func(dependency filekey.Key) bool { return isDecided[dependency] }) {
+			h.dependencies[key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(dependencies, forgotten))))
+		}
+	}
+	for _, files := range h.filesByCommit {
+		for index := range files {
+			files[index].Dependencies = h.dependencies[files[index].GetKey()]
+			if len(files[index].Dependencies) == 0 { // A record without any is taken for one of an earlier release.
+				files[index].Dependencies = []filekey.Key{files[index].GetKey()}
+			}
+		}
+	}
+	h.hasNewDependencies = true
+}

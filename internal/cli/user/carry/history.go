@@ -46,6 +46,8 @@ type History struct {
 	amendedRevisions map[filekey.Key]string
 	// dependencies has the File.Dependencies of all carry commits, also for a file that one no longer carries.
 	dependencies map[filekey.Key][]filekey.Key
+	// hasNewDependencies reports that filesByCommit has other dependencies than the records.
+	hasNewDependencies bool
 }
 
 // ReadHistory returns the history of tip. base is its newest ancestor on a shared branch.
@@ -107,13 +109,19 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 	return history, nil
 }
 
-// hasUncarriedGroupEdit reports whether a commit changes a file of the group of key that no carry has.
+// ListUncarriedMembers returns the files of the group of key that no carry has. A change of one is an edit of the carried file key.
+func (h *History) ListUncarriedMembers(key filekey.Key) []filekey.Key {
+	return slices.DeleteFunc(filekey.ListGroupKeys(key), func(member filekey.Key) bool {
+		_, isCarried := h.Files[member]
+		return isCarried
+	})
+}
+
+// hasUncarriedGroupEdit reports whether a commit changes one of ListUncarriedMembers.
 func (h *History) hasUncarriedGroupEdit(key filekey.Key) (bool, error) {
-	for _, member := range filekey.ListGroupKeys(key) {
-		if _, isCarried := h.Files[member]; !isCarried {
-			if index, err := h.findLastEdit(File{File: trees.File{Path: string(member)}}); err != nil || index >= 0 {
-				return index >= 0, err
-			}
+	for _, member := range h.ListUncarriedMembers(key) {
+		if index, err := h.findLastEdit(File{File: trees.File{Path: string(member)}}); err != nil || index >= 0 {
+			return index >= 0, err
 		}
 	}
 	return false, nil

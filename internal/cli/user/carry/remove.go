@@ -26,7 +26,7 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 			rewriting.DroppedPaths = append(rewriting.DroppedPaths, file.Path)
 		}
 	}
-	if len(rewriting.DroppedPaths) == 0 {
+	if len(rewriting.DroppedPaths) == 0 && !h.hasNewDependencies {
 		return h.Tip, nil
 	}
 	repo := h.store.repo
@@ -36,7 +36,7 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 			return oid.Zero, err
 		}
 		if remaining := slices.DeleteFunc(slices.Clone(files), isRemoved); len(remaining) > 0 {
-			rewriting.Messages[id], err = h.store.replaceMessage(commit.Message, remaining)
+			rewriting.Messages[id], err = h.store.replaceMessage(commit.Message, remaining, h.hasNewDependencies)
 		} else {
 			// The carry of a revert changes no bytes, so it has none to lose.
 			var parentTree oid.ID
@@ -70,10 +70,10 @@ func (h *History) RemoveSeparable(
 
 // replaceMessage returns the message of a carry commit that keeps only remaining.
 // A message that the user has changed stays as it is.
-func (s Store) replaceMessage(message string, remaining []File) (string, error) {
+func (s Store) replaceMessage(message string, remaining []File, hasNewDependencies bool) (string, error) {
 	recordID := parseRecordID(message)
 	recorded, err := s.readRecord(recordID)
-	if err != nil || len(remaining) == len(recorded) || message != formatMessage(recorded, recordID) {
+	if err != nil || len(remaining) == len(recorded) && !hasNewDependencies || message != formatMessage(recorded, recordID) {
 		return message, err
 	}
 	recordID, err = s.writeRecord(remaining)

@@ -3,6 +3,7 @@ package localcarry
 
 import (
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -74,6 +75,12 @@ func ReadCarries(
 // HasEdit reports whether the user has changed the carried file key, in a commit or on disk.
 func (l LocalCarries) HasEdit(key filekey.Key) bool {
 	return l.IsEdited[key] || l.Changes[key].Change == changeset.ChangeUncommitted
+}
+
+// WillBeEdited is what IsEdited has for the carried file key once all uncommitted changes are committed.
+func (l LocalCarries) WillBeEdited(key filekey.Key) bool {
+	isUncommitted := func(member filekey.Key) bool { return l.Changes[member].Change == changeset.ChangeUncommitted }
+	return l.HasEdit(key) || slices.ContainsFunc(l.ListUncarriedMembers(key), isUncommitted)
 }
 
 // IsInUse reports whether the user holds, has changed or has moved the carried file key.

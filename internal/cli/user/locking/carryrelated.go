@@ -6,6 +6,8 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/localcarry"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/plan/catchup"
 	"causal.example/causal/internal/git/filekey"
 )
@@ -63,4 +65,22 @@ func indexFiles(p catchup.Plan) map[filekey.Key]api.CarriedFile {
 		files[filekey.FromPath(file.Link.Path)] = file
 	}
 	return files
+}
+
+// applyRelatedChoice makes --without-related for the files that job requests replace what the records of earlier
+// carries have for them. A held file keeps its earlier choice, and so do the files that it needs.
+func applyRelatedChoice(local localcarry.LocalCarries, plan catchup.Plan, job *lockJob) {
+	if job.Options.Related != commandline.RelatedOmitted {
+		return
+	}
+	isSettled := local.FindNeeded(func(key filekey.Key) bool { return local.IsHeld[key] })
+	isRequested := pathspec.MatchFiles(job.request.Paths)
+	isDecided := map[filekey.Key]bool{}
+	for _, file := range plan.Files {
+		key := filekey.FromPath(file.Link.Path)
+		if !isSettled[key] && isRequested(file.RequestedPath) && local.Files[key].Revision == file.Link.Revision {
+			isDecided[key] = true
+		}
+	}
+	local.ForgetDependencies(isDecided)
 }

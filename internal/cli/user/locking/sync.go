@@ -180,6 +180,7 @@ func (l *Locker) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
+	applyRelatedChoice(local, plan, job)
 	// The new carry takes the unedited files again, as far as they are still needed.
 	isPlanned := plan.FindKeys()
 	isKept := local.FindNeeded(func(key filekey.Key) bool { return local.HasEdit(key) || (isMoved[key] && !isPlanned[key]) })

@@ -55,7 +55,7 @@ func (m *Manager) DropUnusedCarries(ctx context.Context, scope string, released 
 		isSelected[lock.Branch] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
-		err := m.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, nil)
+		err := m.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, released, nil)
 		if err != nil && !connection.IsOffline(err) && !checkout.IsUnmerged(err) {
 			return err
 		}
@@ -91,11 +91,11 @@ func (m *Manager) DropRetractedCarries(ctx context.Context, locks []api.Lock) er
 	if len(retracted) == 0 {
 		return nil
 	}
-	return m.dropBranchCarries(ctx, branch, retracted)
+	return m.dropBranchCarries(ctx, branch, nil, retracted)
 }
 
 // dropBranchCarries drops the unused carries of one branch. A lock does not keep those of retracted.
-func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retracted []filekey.Key) error {
+func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, released []api.Lock, retracted []filekey.Key) error {
 	tip, isCurrent := m.repo.Head, branch.Name == m.repo.Branch
 	if !isCurrent {
 		// The commands of another worktree manage its branch.
@@ -145,7 +145,20 @@ func (m *Manager) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 		return err
 	}
 	notice.NotifyInfo(m.reporter, localcarry.DescribeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] })))
+	notice.NotifyInfo(m.reporter, describeKeptCarries(local, isKept, released))
 	return m.UpdatePrivateBranch(ctx, local, remaining)
+}
+
+// describeKeptCarries names the unedited carried files of released that stay for the sake of another file.
+func describeKeptCarries(local localcarry.LocalCarries, isKept map[filekey.Key]bool, released []api.Lock) []string {
+	isReleased := map[filekey.Key]bool{}
+	for _, lock := range released {
+		isReleased[filekey.FromPath(lock.Path)] = true
+	}
+	files := local.ListFiles(func(key filekey.Key) bool {
+		return isReleased[key] && isKept[key] && !local.IsInUse(key) && !local.Files[key].IsOnBranch
+	})
+	return localcarry.GroupCarriedFiles(files).Describe("Kept, because a file that you hold or have edited needs it, and published with your edit of that file:")
 }
 
 func (m *Manager) moveToNewCommit(ctx context.Context, target oid.ID) error {

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/localcarry"
 	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/cli/user/privatebranch"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
@@ -49,13 +50,16 @@ func (i *inspector) listTakenFiles(ctx context.Context, status Result, changes [
 	if err != nil {
 		return nil, err
 	}
+	if changes, err = privatebranch.SelectCommittableChanges(ctx, i.repo, i.server, i.store, changes, nil); err != nil {
+		return nil, err
+	}
 	local.Changes = changeset.LocalFiles{}
 	local.Changes.AddChanges(changes)
 	isMoved, err := local.FindMovedDeletes(ctx, i.repo, i.repo.SharedBase, true)
 	if err != nil {
 		return nil, err
 	}
-	isPublished := local.FindNeeded(func(key filekey.Key) bool { return local.HasEdit(key) || isMoved[key] })
+	isPublished := local.FindNeeded(func(key filekey.Key) bool { return local.WillBeEdited(key) || isMoved[key] })
 	filter, err := pathspec.ParseFilter(i.repo, arguments)
 	taken := []filestate.TakenFile{}
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {
