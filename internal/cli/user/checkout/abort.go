@@ -104,7 +104,7 @@ func explainBlockedAbort(repo *gitrepo.Repository, write treeWrite, cause error)
 	paths := blocked.Paths
 	if blocked.IsDirectory {
 		var err error
-		if paths, err = snapshot.ListRestoreObstacles(repo, []snapshot.Change{{Path: paths[0]}}); err != nil {
+		if paths, err = snapshot.ListRestoreObstacles(repo, []string{paths[0]}); err != nil {
 			return err
 		}
 	}

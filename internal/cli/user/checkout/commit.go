@@ -43,51 +43,46 @@ func (e *UnmergedError) Error() string {
 	return "unresolved conflicts in " + strings.Join(e.Paths, ", ")
 }
 
-// CommitChanges commits those of changes that isSelected accepts, if there are any, or returns an *UnmergedError.
-// Unless a hook may still refuse the commit, it passes the files that it has read to onStored, before it writes the index.
-func CommitChanges(
-	ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, message string, isSelected func(path string) bool, onStored func([]trees.File),
-) error {
-	if err := RefuseUnmergedPaths(ctx, repo, snapshot.ListChangedPaths(changes, snapshot.Change.IsUnmerged)); err != nil {
+// CommitChanges makes the commit of plan, if that has a change. It fails if another program has changed HEAD or the index since the plan.
+// Unless a hook may still refuse the commit, it passes the files that the plan has read to onStored, before it writes the index.
+func CommitChanges(ctx context.Context, repo *gitrepo.Repository, plan CommitPlan, message string, onStored func([]trees.File)) error {
+	if len(plan.Files) == 0 && len(plan.edits) == 0 {
+		return plan.requireBaseline(ctx, repo, plan.index)
+	}
+	if err := writeOmittedAttributes(ctx, repo, plan.index, plan.edits); err != nil {
 		return err
 	}
-	// Git lists a nested repository as a directory, and it is never added.
-	paths := snapshot.ListChangedPaths(changes, func(change snapshot.Change) bool {
-		return change.IsUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
-	})
-	files, err := snapshot.ExamineFiles(ctx, repo, paths, true)
-	if err != nil {
-		return err
-	}
-	if !needsGitCommit(repo) {
-		onStored(sliceutil.MapSlice(files, func(file snapshot.WorkingFile) trees.File { return file.File }))
-	}
-	if err := StageFiles(ctx, repo, files, oid.Zero); err != nil {
-		return err
-	}
-	// Staging a file can also undo its change.
-	index, err := repo.Index.Read()
-	if err != nil {
-		return err
-	}
-	staged, err := snapshot.DiffIndex(repo, index)
-	staged = slices.DeleteFunc(staged, func(difference gitindex.Difference) bool { return difference.Staged.IntentToAdd })
-	var selected []trees.File
-	var unselected []gitindex.Entry
-	for _, difference := range staged {
-		if difference.Committed.SkipWorktree = false; isSelected(difference.Staged.Path) {
-			selected = append(selected, snapshot.GetFile(difference.Staged))
-		} else {
-			unselected = append(unselected, difference.Committed)
-		}
-	}
-	if err != nil || len(selected) == 0 {
-		return err
+	if len(plan.Files) == 0 { // Staging a file can also undo its change.
+		return stagePlan(ctx, repo, plan, func() error { return nil })
 	}
 	if needsGitCommit(repo) {
-		return runGitCommit(ctx, repo, index, unselected, message)
+		return runGitCommit(ctx, repo, plan, message)
 	}
-	return writeCommit(ctx, repo, selected, message)
+	onStored(sliceutil.MapSlice(plan.edits, snapshot.GetFile))
+	return writeCommit(ctx, repo, plan, message)
+}
+
+// stagePlan gives the index the edits of plan. It calls finish after that, and before the hook of the index.
+func stagePlan(ctx context.Context, repo *gitrepo.Repository, plan CommitPlan, finish func() error) error {
+	update, err := snapshot.BeginIndexUpdate(ctx, repo)
+	if err != nil {
+		return err
+	}
+	defer update.Release()
+	if err := plan.requireBaseline(ctx, repo, update.Index); err != nil {
+		return err
+	}
+	if len(plan.edits) == 0 {
+		return finish()
+	}
+	if err := update.Commit(plan.edits, oid.Zero); err != nil {
+		return err
+	}
+	if err := finish(); err != nil {
+		return err
+	}
+	snapshot.RunIndexHook(ctx, repo, false)
+	return nil
 }
 
 // StagePaths gives the index the working tree's version of each of paths.
@@ -107,21 +102,42 @@ func StageFiles(ctx context.Context, repo *gitrepo.Repository, files []snapshot.
 		return err
 	}
 	var edits []gitindex.Entry
-	var presentPaths, submodulePaths []string
+	var submodulePaths []string
 	for _, file := range files {
-		if name := object.FindGitDirectory(file.Path); name != "" && !file.IsAbsent() {
-			return fmt.Errorf("cannot stage %q, because some file systems take %q for .git", file.Path, name)
+		if err := requireStageablePath(file.File); err != nil {
+			return err
 		}
 		if index.Find(file.Path).Mode == object.ModeGitlink && file.Info != nil && file.Info.IsDir() {
 			submodulePaths = append(submodulePaths, file.Path)
 		} else {
 			edits = append(edits, snapshot.NewEntry(file.File))
 		}
-		if !file.IsAbsent() {
-			presentPaths = append(presentPaths, file.Path)
+	}
+	if err := writeOmittedAttributes(ctx, repo, index, edits); err != nil {
+		return err
+	}
+	if err := snapshot.UpdateIndex(ctx, repo, edits, tree); err != nil || len(submodulePaths) == 0 {
+		return err
+	}
+	return repo.Git.WithInput(gitcli.JoinFields(submodulePaths)).Run(ctx, "update-index", "-z", "--stdin")
+}
+
+func requireStageablePath(file trees.File) error {
+	if name := object.FindGitDirectory(file.Path); name != "" && !file.IsAbsent() {
+		return fmt.Errorf("cannot stage %q, because some file systems take %q for .git", file.Path, name)
+	}
+	return nil
+}
+
+// writeOmittedAttributes checks out the attributes files of edits that the sparse checkout omits.
+// Git 2.39 reads none of those, and would take an LFS file below one for modified.
+func writeOmittedAttributes(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, edits []gitindex.Entry) error {
+	var presentPaths []string
+	for _, edit := range edits {
+		if edit.Mode != 0 {
+			presentPaths = append(presentPaths, edit.Path)
 		}
 	}
-	// Git 2.39 reads no attributes file that the sparse checkout omits, and would take an LFS file below it for modified.
 	write := treeWrite{index: index}
 	for _, path := range lfsfiles.ListAttributesPaths(presentPaths) {
 		entry, err := index.LookUp(path, repo.Objects.ReadTree)
@@ -132,13 +148,8 @@ func StageFiles(ctx context.Context, repo *gitrepo.Repository, files []snapshot.
 			write.addFile(snapshot.GetFile(entry))
 		}
 	}
-	if len(write.files) > 0 {
-		if err := applyWrite(ctx, repo, write); err != nil {
-			return err
-		}
+	if len(write.files) == 0 {
+		return nil
 	}
-	if err := snapshot.UpdateIndex(ctx, repo, edits, tree); err != nil || len(submodulePaths) == 0 {
-		return err
-	}
-	return repo.Git.WithInput(gitcli.JoinFields(submodulePaths)).Run(ctx, "update-index", "-z", "--stdin")
+	return applyWrite(ctx, repo, write)
 }

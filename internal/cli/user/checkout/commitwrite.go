@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -8,10 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
-	"causal.example/causal/internal/cli/user/gitrepo/refdb"
-	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/oid"
@@ -30,39 +28,14 @@ func needsGitCommit(repo *gitrepo.Repository) bool {
 		repo.Config.Get("commit.cleanup") != "" || !repo.ReadPseudoRef(gitrepo.AutostashRefName).IsZero()
 }
 
-// runGitCommit commits index, with the entries of unselected in place of their staged versions.
-func runGitCommit(ctx context.Context, repo *gitrepo.Repository, index *gitindex.Index, unselected []gitindex.Entry, message string) error {
-	git := repo.Git
-	if len(unselected) > 0 {
-		// "git commit PATHS" would take the working files, even one that the user has removed from the index.
-		directory, err := os.MkdirTemp("", "git-causal-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-		if index, err = index.Replace(unselected, repo.Objects.ReadTree); err != nil {
-			return err
-		}
-		if err := index.WriteCopy(filepath.Join(directory, "index")); err != nil {
-			return err
-		}
-		git = git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index"), worktree.SkipVariable+"=1")
-	}
-	err := git.Run(ctx, "commit", "--quiet", "--message="+message)
-	if err == nil {
-		repo.Head, err = repo.ResolveCommit(ctx, "HEAD")
-	}
-	return err
-}
-
-// writeCommit commits files on top of repo.Head, at a cost that depends only on their number. It fails if HEAD has moved.
-func writeCommit(ctx context.Context, repo *gitrepo.Repository, files []trees.File, message string) error {
+// writeCommit commits plan.Files on top of repo.Head, at a cost that depends only on their number.
+func writeCommit(ctx context.Context, repo *gitrepo.Repository, plan CommitPlan, message string) error {
 	if message = cleanMessage(message); message == "" {
 		return errors.New("the commit message is empty")
 	}
 	tree, err := repo.Trees.GetRoot(repo.Head)
 	if err == nil {
-		tree, err = repo.Trees.Edit(tree, files)
+		tree, err = repo.Trees.Edit(tree, plan.Files)
 	}
 	if err != nil {
 		return err
@@ -76,12 +49,12 @@ func writeCommit(ctx context.Context, repo *gitrepo.Repository, files []trees.Fi
 		return err
 	}
 	subject, _, _ := strings.Cut(message, "\n")
-	update := refdb.Update{Name: refdb.BranchPrefix + repo.Branch, New: commit, Old: &repo.Head}
-	if err := refdb.Apply(ctx, repo.Git, action+subject, update); err != nil {
-		return err
+	transaction, err := prepareHeadTransaction(ctx, repo, commit, action+subject)
+	if err != nil {
+		return cmp.Or(requireSameHead(ctx, repo), err)
 	}
-	repo.Head = commit
-	return nil
+	defer transaction.close()
+	return stagePlan(ctx, repo, plan, func() error { return transaction.commit(context.WithoutCancel(ctx)) })
 }
 
 // cleanMessage is git-stripspace(1): it removes white space at the ends of lines, and leading, trailing and repeated empty lines.

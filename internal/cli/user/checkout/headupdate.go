@@ -18,6 +18,7 @@ import (
 type headUpdate struct {
 	repo      *gitrepo.Repository
 	target    oid.ID
+	subject   string
 	command   *exec.Cmd
 	requests  io.WriteCloser
 	responses *bufio.Reader
@@ -25,8 +26,13 @@ type headUpdate struct {
 
 // prepareHeadUpdate fails unless HEAD is still c.Head on c.Branch. The caller must close the result.
 func prepareHeadUpdate(ctx context.Context, repo *gitrepo.Repository, target oid.ID) (*headUpdate, error) {
+	return prepareHeadTransaction(ctx, repo, target, history.MoveSubjectPrefix+target.String())
+}
+
+// prepareHeadTransaction is prepareHeadUpdate with subject as the message in the reflog.
+func prepareHeadTransaction(ctx context.Context, repo *gitrepo.Repository, target oid.ID, subject string) (*headUpdate, error) {
 	var output strings.Builder
-	command := repo.Git.NewCommand("update-ref", "-m", history.MoveSubjectPrefix+target.String(), "--stdin")
+	command := repo.Git.NewCommand("update-ref", "-m", subject, "--stdin")
 	command.Stderr = &output
 	requests, requestError := command.StdinPipe()
 	responses, responseError := command.StdoutPipe()
@@ -36,7 +42,7 @@ func prepareHeadUpdate(ctx context.Context, repo *gitrepo.Repository, target oid
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	update := &headUpdate{repo, target, command, requests, bufio.NewReader(responses)}
+	update := &headUpdate{repo, target, subject, command, requests, bufio.NewReader(responses)}
 	isPrepared := update.sendRequest(fmt.Sprintf("start\nupdate HEAD %s %s\nprepare\n", target, repo.Head), "prepare: ok\n")
 	head, err := repo.Refs.ReadHead(ctx)
 	if err == nil && isPrepared && head.Branch == repo.Branch {
@@ -62,7 +68,7 @@ func (u *headUpdate) commit(ctx context.Context) error {
 	if !u.sendRequest("commit\n", "commit: ok\n") {
 		// A terminal's interrupt has ended the process, but the files are already installed.
 		u.close()
-		err := repo.Git.Run(ctx, "update-ref", "-m", history.MoveSubjectPrefix+u.target.String(), "refs/heads/"+repo.Branch, u.target.String(), repo.Head.String())
+		err := repo.Git.Run(ctx, "update-ref", "-m", u.subject, "refs/heads/"+repo.Branch, u.target.String(), repo.Head.String())
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -20,31 +21,73 @@ import (
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/sets"
 )
 
 // maxCommandPaths is the number of paths up to which a printed command names each.
 const maxCommandPaths = 5
 
-// listUnchosenChanges returns the result of ListUnconfirmedChanges, other than those that isNamed accepts.
-// The user has also chosen a delete that is half of a move of theirs, and the sidecar of a file that they have changed.
+// listUnchosenChanges returns the result of ListUnconfirmedChanges, without the deletes that the
+// user has chosen: half of a move of theirs, and the sidecar of a file that they have deleted.
 func listUnchosenChanges(
 	ctx context.Context, repo *gitrepo.Repository, changes []snapshot.Change, isNamed func(path string) bool,
-) ([]snapshot.Change, error) {
-	unconfirmed, err := snapshot.ListUnconfirmedChanges(ctx, repo, changes)
-	unconfirmed = slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool { return isNamed(change.Path) })
-	if err != nil || !slices.ContainsFunc(unconfirmed, func(change snapshot.Change) bool { return change.IsMissing }) {
+) ([]snapshot.UnconfirmedChange, error) {
+	unconfirmed, err := snapshot.ListUnconfirmedChanges(ctx, repo, changes, isNamed)
+	if err != nil || !slices.ContainsFunc(unconfirmed, func(change snapshot.UnconfirmedChange) bool { return change.IsUnstagedDelete }) {
 		return unconfirmed, err
 	}
-	isUnconfirmed := pathspec.MatchFiles(sliceutil.MapSlice(unconfirmed, GetChangedPath))
+	isUnconfirmed := pathspec.MatchFiles(listUnconfirmedPaths(unconfirmed))
 	chosenPaths := slices.DeleteFunc(sliceutil.MapSlice(changes, GetChangedPath), isUnconfirmed)
 	moves, err := snapshot.ListUncommittedMoves(ctx, repo)
+	if err != nil {
+		return nil, err
+	}
+	isRenamed, err := findRenamedAdditions(ctx, repo, unconfirmed, chosenPaths)
 	isMoved := pathspec.MatchFiles(moves.ListConnected(pathspec.MatchFiles(chosenPaths)))
 	isDeleted := pathspec.MatchFiles(slices.DeleteFunc(chosenPaths, repo.IsOnDisk))
-	return slices.DeleteFunc(unconfirmed, func(change snapshot.Change) bool {
+	return slices.DeleteFunc(unconfirmed, func(change snapshot.UnconfirmedChange) bool {
 		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
-		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
+		return change.IsUnstagedDelete && (isMoved(change.Path) || isRenamed[change.Path] || (isSidecar && isDeleted(string(owner))))
 	}), err
+}
+
+// findRenamedAdditions returns the absent files of unconfirmed that only the index has, and whose staged content one of chosenPaths has.
+func findRenamedAdditions(
+	ctx context.Context, repo *gitrepo.Repository, unconfirmed []snapshot.UnconfirmedChange, chosenPaths []string,
+) (map[string]bool, error) {
+	var addedPaths []string
+	for _, change := range unconfirmed {
+		if !change.IsUnstagedDelete || !change.IsStaged {
+			continue
+		}
+		committed, err := repo.Trees.LookUpFile(repo.Head, change.Path)
+		if err != nil {
+			return nil, err
+		}
+		if committed.IsAbsent() {
+			addedPaths = append(addedPaths, change.Path)
+		}
+	}
+	if len(addedPaths) == 0 {
+		return nil, nil
+	}
+	working, err := snapshot.ReadWorkingFiles(ctx, repo, chosenPaths, false)
+	if err != nil {
+		return nil, err
+	}
+	isOnDisk := sets.FromSlice(sliceutil.MapSlice(working, func(file trees.File) oid.ID { return file.ID }))
+	staged, err := snapshot.ReadStagedFiles(repo, addedPaths)
+	isRenamed := map[string]bool{}
+	for _, file := range staged {
+		isRenamed[file.Path] = isOnDisk[file.ID]
+	}
+	return isRenamed, err
+}
+
+func listUnconfirmedPaths(changes []snapshot.UnconfirmedChange) []string {
+	return sliceutil.MapSlice(changes, func(change snapshot.UnconfirmedChange) string { return change.Path })
 }
 
 // GetChangedPath returns change.Path.
@@ -82,21 +125,60 @@ func removeNestedPaths(paths []string) []string {
 	})
 }
 
-// describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
-// confirms them if staging cannot. If it is nil, a submit of only changes does.
-func describeUnchosenChanges(repo *gitrepo.Repository, changes []snapshot.Change, submitCommand advice.Script) (advice.Message, error) {
-	obstacles, err := snapshot.ListRestoreObstacles(repo, changes)
+// buildUndoCommand returns the command that gives changes the versions from before a checkout or a delete, and destroys no content.
+func buildUndoCommand(repo *gitrepo.Repository, changes []snapshot.UnconfirmedChange) (advice.Script, error) {
+	index, err := snapshot.ReadIndex(repo)
 	if err != nil {
 		return nil, err
 	}
-	// Only a missing file is restored. The stash saves each other one before it puts back the version of HEAD.
-	paths := sliceutil.MapSlice(changes, GetChangedPath)
-	var undoCommand advice.Script
-	if present := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !repo.IsOnDisk(path) }); len(present) > 0 {
-		undoCommand = undoCommand.Then(buildGitCommand(repo, "git stash push --include-untracked", removeNestedPaths(present)))
+	cone, _ := pathspec.ReadCone(repo) // Without a cone, the entries show what is omitted.
+	var presentPaths, omittedPaths, missingPaths, editedPaths []string
+	for _, change := range changes {
+		entry, err := index.LookUp(change.Path, repo.Objects.ReadTree)
+		if err != nil {
+			return nil, err
+		}
+		isOutsideCone := entry.Mode == 0 && cone != nil && !cone.HasFile(change.Path)
+		switch {
+		case repo.IsOnDisk(change.Path):
+			presentPaths = append(presentPaths, change.Path)
+		case entry.SkipWorktree || entry.Mode == object.ModeGitlink || isOutsideCone:
+			omittedPaths = append(omittedPaths, change.Path)
+		case change.IsStaged && !change.IsWritten:
+			editedPaths = append(editedPaths, change.Path)
+		default:
+			missingPaths = append(missingPaths, change.Path)
+		}
 	}
-	if missing := slices.DeleteFunc(slices.Clone(paths), repo.IsOnDisk); len(missing) > 0 {
-		undoCommand = undoCommand.Then(buildGitCommand(repo, "git restore --staged --worktree", removeNestedPaths(missing)))
+	var command advice.Script
+	for _, step := range []struct {
+		words string
+		paths []string
+	}{
+		// The stash saves a present file before it puts back the version of HEAD.
+		{"git stash push --include-untracked", presentPaths},
+		{"git reset --quiet", omittedPaths},
+		{"git restore --staged --worktree", missingPaths},
+		{"git restore", editedPaths},
+	} {
+		if len(step.paths) > 0 {
+			command = command.Then(buildGitCommand(repo, step.words, removeNestedPaths(step.paths)))
+		}
+	}
+	return command, nil
+}
+
+// describeUnchosenChanges returns the possible cause of changes, and both choices. submitCommand
+// confirms them if staging cannot. If it is nil, a submit of only changes does.
+func describeUnchosenChanges(repo *gitrepo.Repository, changes []snapshot.UnconfirmedChange, submitCommand advice.Script) (advice.Message, error) {
+	paths := listUnconfirmedPaths(changes)
+	obstacles, err := snapshot.ListRestoreObstacles(repo, paths)
+	if err != nil {
+		return nil, err
+	}
+	undoCommand, err := buildUndoCommand(repo, changes)
+	if err != nil {
+		return nil, err
 	}
 	var undoAdvice any = advice.NewRemedy("Get this branch's files back", undoCommand)
 	if len(obstacles) > 0 {
@@ -138,7 +220,7 @@ func RefuseUnchosenChanges(
 ) error {
 	unchosen, err := listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, selectors))
 	isSelected := pathspec.NewFilter(selectors).Match
-	selectedPaths := slices.DeleteFunc(sliceutil.MapSlice(unchosen, GetChangedPath), func(path string) bool { return !isSelected(path) })
+	selectedPaths := slices.DeleteFunc(listUnconfirmedPaths(unchosen), func(path string) bool { return !isSelected(path) })
 	if err != nil || len(selectedPaths) == 0 {
 		return err
 	}
@@ -153,14 +235,14 @@ func RefuseUnchosenChanges(
 // RefuseUnchosenPaths precedes advice to commit paths, which would also commit what an unfinished checkout has left there.
 func RefuseUnchosenPaths(ctx context.Context, repo *gitrepo.Repository, paths []string, alternatives ...any) error {
 	unchosen, err := scanUnchosenChanges(ctx, repo)
-	if err != nil || !slices.ContainsFunc(sliceutil.MapSlice(unchosen, GetChangedPath), pathspec.MatchFiles(paths)) {
+	if err != nil || !slices.ContainsFunc(listUnconfirmedPaths(unchosen), pathspec.MatchFiles(paths)) {
 		return err
 	}
 	lines, err := describeUnchosenChanges(repo, unchosen, nil)
 	return cmp.Or[error](err, advice.Refuse(refusal.CodeLocalEdits, append(lines, alternatives...)))
 }
 
-func scanUnchosenChanges(ctx context.Context, repo *gitrepo.Repository) ([]snapshot.Change, error) {
+func scanUnchosenChanges(ctx context.Context, repo *gitrepo.Repository) ([]snapshot.UnconfirmedChange, error) {
 	changes, err := snapshot.ListChanges(ctx, repo)
 	if err != nil {
 		return nil, err
@@ -173,11 +255,14 @@ func MarkUnchosenChanges(ctx context.Context, repo *gitrepo.Repository, reporter
 	if !slices.ContainsFunc(reports, func(report filestate.FileReport) bool { return report.Change == changeset.ChangeUncommitted }) {
 		return nil
 	}
+	if err := markDisplacingChanges(repo, reporter, changes, reports); err != nil {
+		return err
+	}
 	unchosen, err := listUnchosenChanges(ctx, repo, changes, MatchNamedFiles(repo, nil))
 	if err != nil || len(unchosen) == 0 {
 		return err
 	}
-	isUnchosen := pathspec.MatchFiles(sliceutil.MapSlice(unchosen, GetChangedPath))
+	isUnchosen := pathspec.MatchFiles(listUnconfirmedPaths(unchosen))
 	for index := range reports {
 		if report := &reports[index]; isUnchosen(report.Path) && report.State != filestate.StateBehind {
 			report.IsSafeToEdit, report.IsSafeToPush = false, false

@@ -41,9 +41,13 @@ type Change struct {
 	IsUnstaged bool
 	// IsMissing reports a tracked file that is not on disk, with nothing staged.
 	IsMissing bool
+	// IsUnstagedDelete reports a file that the index has and the disk lacks, also if it has a staged change.
+	IsUnstagedDelete bool
 	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree,
 	// or a file or link in place of a submodule. Such a change is protected, and submitted only on request.
 	IsFlagged bool
+	// Info is from the scan. It is nil unless the path is a tracked file with an unstaged edit.
+	Info fs.FileInfo
 
 	isUnmerged bool
 }
@@ -59,6 +63,19 @@ func ListChangedPaths(changes []Change, isSelected func(Change) bool) (paths []s
 		}
 	}
 	return paths
+}
+
+// ReadChangeStates returns the metadata of changes as of their scan, or as of now for an untracked file.
+func ReadChangeStates(repo *gitrepo.Repository, changes []Change) FileStates {
+	states := FileStates{}
+	for _, change := range changes {
+		if change.Info != nil {
+			states[change.Path] = change.Info
+		} else if change.IsUnstaged {
+			AddFileStates(repo, states, change.Path)
+		}
+	}
+	return states
 }
 
 // ListChanges returns the uncommitted changes, and then the untracked files. It omits submodules, and the files
@@ -108,10 +125,11 @@ func matchPathsBelow(roots []string) func(path string) bool {
 	}
 	return func(filePath string) bool {
 		key := string(filekey.FromPath(strings.TrimSuffix(filePath, "/")))
-		for roots != nil && key != "." && !isRoot[key] {
-			key = path.Dir(key)
+		// A leading backslash gives a key that starts with "/".
+		for roots != nil && key != "" && !isRoot[key] {
+			key = gitrepo.GetParent(key)
 		}
-		return key != "."
+		return key != ""
 	}
 }
 
@@ -133,7 +151,8 @@ func listAllUntrackedFiles(ctx context.Context, repo *gitrepo.Repository) ([]Cha
 
 // listUntrackedFiles leaves the ignore rules to Git, which lists a nested repository as a directory. paths is nil for the whole tree.
 func listUntrackedFiles(ctx context.Context, repo *gitrepo.Repository, paths []string) (changes []Change, _ error) {
-	arguments := []string{"--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "--sparse", "-z", "--"}
+	// A killed update of an earlier release can have left its temporary file.
+	arguments := []string{"--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "--exclude=." + WriteDirectoryName, "--sparse", "-z", "--"}
 	if len(paths) <= maxPathspecCount {
 		arguments = append(arguments, paths...)
 	}
@@ -180,6 +199,7 @@ func ListTrackedChanges(ctx context.Context, repo *gitrepo.Repository, paths []s
 	addChange := func(file WorkingFile) {
 		change := changes[file.Path]
 		change.Path, change.IsUnstaged, change.IsMissing = file.Path, true, file.IsAbsent() && !change.IsStaged
+		change.IsUnstagedDelete, change.Info = file.IsAbsent(), file.Info
 		change.IsFlagged = file.staged.AssumeUnchanged || file.staged.SkipWorktree || file.staged.Mode == object.ModeGitlink
 		changes[file.Path] = change
 	}

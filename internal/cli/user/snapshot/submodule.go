@@ -18,6 +18,8 @@ const maxReflogEntries = "1000"
 // SubmoduleChange is a submodule that has another commit checked out than the index records.
 type SubmoduleChange struct {
 	Path string
+	// Commit is the one that is checked out, or zero if there is none.
+	Commit oid.ID
 	// IsStale reports a commit that does not descend from the recorded one, or that HEAD recorded earlier.
 	// A pull leaves that behind, and committing it would undo the update that was pulled.
 	IsStale bool
@@ -42,21 +44,25 @@ func ListSubmoduleChanges(ctx context.Context, repo *gitrepo.Repository) ([]Subm
 		if difference.New.Mode != object.ModeGitlink {
 			continue
 		}
-		isStale, err := isSubmoduleStale(ctx, repo, difference.New.Path, difference.Old.ID)
+		submodule := gitrepo.RestrictDiscovery(gitrepo.NewRunner(repo.GetAbsolutePath(difference.New.Path)))
+		checkedOut, err := gitrepo.ReadID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
 		if err != nil {
 			return nil, err
 		}
-		changes = append(changes, SubmoduleChange{Path: difference.New.Path, IsStale: isStale})
+		isStale, err := isSubmoduleStale(ctx, repo, difference.New.Path, difference.Old.ID, checkedOut)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, SubmoduleChange{Path: difference.New.Path, Commit: checkedOut, IsStale: isStale})
 	}
 	return changes, nil
 }
 
-func isSubmoduleStale(ctx context.Context, repo *gitrepo.Repository, path string, recorded oid.ID) (bool, error) {
-	submodule := gitrepo.RestrictDiscovery(gitrepo.NewRunner(repo.GetAbsolutePath(path)))
-	checkedOut, err := gitrepo.ReadID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
-	if err != nil || repo.Head.IsZero() {
-		return false, err
+func isSubmoduleStale(ctx context.Context, repo *gitrepo.Repository, path string, recorded, checkedOut oid.ID) (bool, error) {
+	if repo.Head.IsZero() {
+		return false, nil
 	}
+	submodule := gitrepo.RestrictDiscovery(gitrepo.NewRunner(repo.GetAbsolutePath(path)))
 	// The command also fails if the submodule has not fetched the recorded commit.
 	if submodule.Run(ctx, "merge-base", "--is-ancestor", recorded.String(), checkedOut.String()) != nil && !isShallowUpdate(ctx, submodule, recorded) {
 		return true, ctx.Err()

@@ -68,6 +68,27 @@ func ExamineFiles(ctx context.Context, repo *gitrepo.Repository, paths []string,
 	}
 }
 
+// StoreLFSContent stores the LFS objects of paths, so that no later call reads those files. It stores no
+// blob, so the object database still shows whether a version is new. ExamineFiles reports any error.
+func StoreLFSContent(ctx context.Context, repo *gitrepo.Repository, paths []string) {
+	if len(paths) == 0 {
+		return
+	}
+	index, err := repo.Index.Read()
+	if err != nil {
+		return
+	}
+	hasher, err := newFileHasher(repo, index, true)
+	if err != nil {
+		return
+	}
+	worktree.RunInParallel(len(paths), func(position int) {
+		if conversion, _ := hasher.findConversion(paths[position]); conversion == LFSConversion {
+			_ = hasher.hashFile(ctx, &WorkingFile{File: trees.File{Path: paths[position]}})
+		}
+	})
+}
+
 // ReadWorkingFiles returns only the entries of ExamineFiles.
 func ReadWorkingFiles(ctx context.Context, repo *gitrepo.Repository, paths []string, isStored bool) ([]trees.File, error) {
 	examined, err := ExamineFiles(ctx, repo, paths, isStored)

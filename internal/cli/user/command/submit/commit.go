@@ -25,17 +25,12 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
-// commitPlan has the changes that a submit may commit, and the user's choice among them.
-type commitPlan struct {
-	changes    []snapshot.Change
-	isSelected func(path string) bool
-}
-
 // planCommit scans the working tree once, and makes every refusal that precedes the commit. Its result is empty without options.Message.
-func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOptions) (plan commitPlan, _ error) {
+func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOptions) (plan checkout.CommitPlan, _ error) {
 	if err := branches.RequireBranch(ctx, s.repo, options.BuildCommand()); err != nil {
 		return plan, err
 	}
@@ -60,51 +55,80 @@ func (s *submitter) planCommit(ctx context.Context, options commandline.SubmitOp
 		return plan, err
 	}
 	s.storeLikelyEdits(ctx, selectors)
-	// The other half of a move can be anywhere, so even one named file needs the whole scan.
-	allChanges, err := snapshot.ListChanges(ctx, s.repo)
-	if err == nil {
-		plan, err = s.selectChanges(ctx, options, allChanges, selectors)
-	}
-	if err == nil {
-		err = refuseIncompleteSelection(ctx, s.repo, options, allChanges, plan)
-	}
+	selection, err := s.scanSelection(ctx, options, selectors)
 	if err != nil {
 		return plan, err
 	}
-	selected := slices.DeleteFunc(slices.Clone(plan.changes), func(change snapshot.Change) bool { return !plan.isSelected(change.Path) })
-	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selected, guard.GetChangedPath), oid.Zero); err != nil {
+	selected := slices.DeleteFunc(slices.Clone(selection.Changes), func(change snapshot.Change) bool { return !selection.IsSelected(change.Path) })
+	selection.States = snapshot.ReadChangeStates(s.repo, selected)
+	if err := s.refuseUnsafeContent(ctx, options, selected); err != nil {
 		return plan, err
+	}
+	if selection.Submodules, err = selectSubmodules(ctx, s.repo, s.reporter, selection.IsSelected); err != nil {
+		return plan, err
+	}
+	if plan, err = checkout.PlanCommit(ctx, s.repo, selection); err != nil {
+		return plan, checkout.ExplainError(err)
+	}
+	if len(plan.SavedPaths) > 0 {
+		if err := s.refuseUnsafeContent(ctx, options, selected); err != nil {
+			return plan, err
+		}
+	}
+	return plan, nil
+}
+
+// scanSelection returns the changes that a submit may commit, and the user's choice among them.
+func (s *submitter) scanSelection(ctx context.Context, options commandline.SubmitOptions, selectors []pathspec.Selector) (checkout.Selection, error) {
+	index, err := snapshot.ReadIndex(s.repo)
+	if err != nil {
+		return checkout.Selection{}, err
+	}
+	// The other half of a move can be anywhere, so even one named file needs the whole scan.
+	allChanges, err := snapshot.ListChanges(ctx, s.repo)
+	if err != nil {
+		return checkout.Selection{}, err
+	}
+	selection, err := s.selectChanges(ctx, options, allChanges, selectors)
+	if err != nil {
+		return selection, err
+	}
+	selection.Index = index
+	return selection, refuseIncompleteSelection(ctx, s.repo, options, allChanges, selection)
+}
+
+// refuseUnsafeContent makes the refusals that depend on the content of the selected working files.
+func (s *submitter) refuseUnsafeContent(ctx context.Context, options commandline.SubmitOptions, selected []snapshot.Change) error {
+	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selected, guard.GetChangedPath), oid.Zero); err != nil {
+		return err
 	}
 	if err := guard.RefuseOversizedFiles(ctx, s.repo, options, selected); err != nil {
-		return plan, err
+		return err
 	}
-	return plan, guard.RefuseCorruptions(ctx, s.repo, options, selected)
+	return guard.RefuseCorruptions(ctx, s.repo, options, selected)
 }
 
 // selectChanges omits from allChanges what the user has not made, and refuses what the user may not have chosen.
 func (s *submitter) selectChanges(
 	ctx context.Context, options commandline.SubmitOptions, allChanges []snapshot.Change, selectors []pathspec.Selector,
-) (plan commitPlan, err error) {
-	if plan.changes, err = s.removeUnchosenFlaggedEdits(slices.Clone(allChanges), selectors); err != nil {
+) (plan checkout.Selection, err error) {
+	if plan.Changes, err = privatebranch.SelectCommittableChanges(ctx, s.repo, s.server, s.store, allChanges, selectors); err != nil {
 		return plan, err
 	}
-	if plan.changes, err = privatebranch.RemoveUneditedCarries(ctx, s.repo, plan.changes, selectors); err != nil {
+	if err := guard.RefuseUnchosenChanges(ctx, s.repo, options, plan.Changes, selectors); err != nil {
 		return plan, err
 	}
-	if err := guard.RefuseUnchosenChanges(ctx, s.repo, options, plan.changes, selectors); err != nil {
+	if err := guard.RefuseDisplacingChanges(s.repo, plan.Changes, selectors); err != nil {
 		return plan, err
 	}
 	filter, isOtherSpelling := pathspec.NewFilter(selectors), pathspec.MatchOtherSpellings(s.repo, selectors)
-	plan.isSelected, err = filestate.SelectDirectorySidecars(s.repo, plan.changes, func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) })
+	plan.IsSelected, err = filestate.SelectDirectorySidecars(s.repo, plan.Changes, func(path string) bool { return filter.Match(path) && !isOtherSpelling(path) })
 	return plan, err
 }
 
-func (s *submitter) applyCommit(ctx context.Context, plan commitPlan, message string) error {
-	if err := stageSubmodules(ctx, s.repo, s.reporter, plan.isSelected); err != nil {
-		return err
-	}
+func (s *submitter) applyCommit(ctx context.Context, plan checkout.CommitPlan, message string) error {
 	startUpload := func(files []trees.File) { s.pusher.StartEarlyUpload(ctx, files) }
-	return checkout.ExplainError(checkout.CommitChanges(ctx, s.repo, plan.changes, message, plan.isSelected, startUpload))
+	return checkout.ExplainError(checkout.CommitChanges(ctx, s.repo, plan, message, startUpload))
 }
 
 // storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not
@@ -120,27 +144,15 @@ func (s *submitter) storeLikelyEdits(ctx context.Context, selectors []pathspec.S
 		held, _ := lockset.ReadHeldLocks(s.repo, s.server, s.store)
 		paths = slices.Collect(maps.Values(held))
 	}
-	_, _ = snapshot.ExamineFiles(ctx, s.repo, paths, true)
-}
-
-// removeUnchosenFlaggedEdits removes the edits that the user has hidden from Git, unless the file is named or locked.
-func (s *submitter) removeUnchosenFlaggedEdits(changes []snapshot.Change, selectors []pathspec.Selector) ([]snapshot.Change, error) {
-	if !slices.ContainsFunc(changes, func(change snapshot.Change) bool { return change.IsFlagged }) {
-		return changes, nil
-	}
-	held, err := lockset.ReadHeldLocks(s.repo, s.server, s.store)
-	isNamed, isHeld := guard.MatchNamedFiles(s.repo, selectors), lockset.MatchHeldPaths(held)
-	return slices.DeleteFunc(changes, func(change snapshot.Change) bool {
-		return change.IsFlagged && !isNamed(change.Path) && !isHeld(change.Path)
-	}), err
+	snapshot.StoreLFSContent(ctx, s.repo, paths)
 }
 
 // refuseIncompleteSelection refuses paths that select one half of an uncommitted move, or a directory without the delete of the file that it has replaced.
 func refuseIncompleteSelection(
-	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, allChanges []snapshot.Change, plan commitPlan,
+	ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, allChanges []snapshot.Change, plan checkout.Selection,
 ) error {
-	changedPaths := sliceutil.MapSlice(plan.changes, guard.GetChangedPath)
-	if !slices.ContainsFunc(changedPaths, func(path string) bool { return !plan.isSelected(path) }) {
+	changedPaths := sliceutil.MapSlice(plan.Changes, guard.GetChangedPath)
+	if !slices.ContainsFunc(changedPaths, func(path string) bool { return !plan.IsSelected(path) }) {
 		return nil
 	}
 	moves, err := snapshot.ListMovesAmong(ctx, repo, allChanges)
@@ -152,29 +164,30 @@ func refuseIncompleteSelection(
 		return advice.Refuse(refusal.CodeLocalEdits, fmt.Sprintf(factFormat, refusal.DescribePaths(omitted))+" Nothing was committed.",
 			advice.NewRemedy(description, options.BuildCommitCommand()))
 	}
-	if omitted := submitplan.ListOmittedHalves(moves, plan.isSelected); len(omitted) > 0 {
+	if omitted := submitplan.ListOmittedHalves(moves, plan.IsSelected); len(omitted) > 0 {
 		return refuse(omitted, "These paths have half of a move, without %s.", "Submit both halves")
 	}
-	if omitted := submitplan.ListReplacedFiles(changedPaths, plan.isSelected); len(omitted) > 0 {
+	if omitted := submitplan.ListReplacedFiles(changedPaths, plan.IsSelected); len(omitted) > 0 {
 		return refuse(omitted, "These paths need the delete of %s, which a directory has replaced.", "Submit that with the whole directory")
 	}
 	return nil
 }
 
-// stageSubmodules stages the selected submodules that the user has updated.
-func stageSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, isSelected func(path string) bool) error {
+// selectSubmodules returns the selected submodules that the user has updated.
+func selectSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, isSelected func(path string) bool) ([]trees.File, error) {
 	changes, err := snapshot.ListSubmoduleChanges(ctx, repo)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var updated, stale []string
+	var updated []trees.File
+	var stale []string
 	for _, change := range changes {
 		switch {
-		case !isSelected(change.Path):
+		case !isSelected(change.Path), change.Commit.IsZero():
 		case change.IsStale:
 			stale = append(stale, change.Path)
 		default:
-			updated = append(updated, change.Path)
+			updated = append(updated, trees.File{Path: change.Path, Mode: object.ModeGitlink, ID: change.Commit})
 		}
 	}
 	if len(stale) > 0 {
@@ -182,7 +195,7 @@ func stageSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter not
 			advice.NewRemedy("Update it", advice.Run("git submodule update --").WithPathspecs(stale...)),
 			"To submit its current commit on purpose, stage it with git add first.")
 	}
-	return checkout.StagePaths(ctx, repo, updated)
+	return updated, nil
 }
 
 // refuseUnmatched refuses a mistyped argument, which would leave a file out of

@@ -1,0 +1,279 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/gitindex"
+	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
+	"causal.example/causal/internal/cli/user/pathspec"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// maxProbeSize is the size of the largest file that is hashed before a ref has a version of its size.
+	maxProbeSize = 256 << 10
+	// maxProbeCount is the number of files that are looked up in each ref.
+	maxProbeCount = 32
+	// maxTargetCount is the number of refs that are compared with HEAD.
+	maxTargetCount = 64
+)
+
+// switchSearch recognizes the files of a stock switch, pull or merge that stopped before it wrote the index. Git keeps no record of
+// that, but it works in a fixed order: it removes the files that its target lacks, and then writes the others by path, except that LFS
+// files can be delayed. So a ref counts as the target if the working tree has a proper prefix of the update from HEAD to that ref.
+type switchSearch struct {
+	repo  *gitrepo.Repository
+	index *gitindex.Index
+	// cone is nil unless the checkout has one.
+	cone pathspec.Cone
+	// changes has the unstaged changes, by path.
+	changes map[string]Change
+}
+
+// findInterruptedSwitch returns the paths of changes that have the version of such a target, or a truncated one.
+// It returns none if isNamed accepts them all.
+func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, changes []Change, isNamed func(path string) bool) (map[string]bool, error) {
+	index, err := ReadIndex(repo)
+	if err != nil || repo.Head.IsZero() {
+		return nil, err
+	}
+	search := switchSearch{repo: repo, index: index, changes: map[string]Change{}}
+	var candidatePaths []string
+	for _, change := range changes {
+		if change.IsUnstaged && !change.IsStaged {
+			search.changes[change.Path] = change
+		}
+		if search.mayBeWritten(change.Path) && !isNamed(change.Path) {
+			candidatePaths = append(candidatePaths, change.Path)
+		}
+	}
+	probes, err := search.selectProbes(ctx, candidatePaths)
+	if err != nil || len(probes) == 0 {
+		return nil, err
+	}
+	targets, err := search.listTargets(ctx, probes)
+	if err != nil {
+		return nil, err
+	}
+	search.cone, _ = pathspec.ReadCone(repo) // Without a cone, any new file may be omitted.
+	isWritten := map[string]bool{}
+	for _, target := range targets {
+		paths, err := search.listWrittenPaths(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range paths {
+			isWritten[path] = true
+		}
+	}
+	return isWritten, nil
+}
+
+// mayBeWritten reports a present file with an unstaged change. An entry without stat data is one that the user has unstaged.
+func (s switchSearch) mayBeWritten(path string) bool {
+	change, isChanged := s.changes[path]
+	entry := s.index.Find(path)
+	return isChanged && !change.IsUnstagedDelete && (entry.Mode == 0 || entry.Stat != gitindex.Stat{})
+}
+
+// selectProbes returns those of paths whose blob the clone has, which a new edit's it has not, and then the large ones, without an ID.
+func (s switchSearch) selectProbes(ctx context.Context, paths []string) ([]WorkingFile, error) {
+	var hashedPaths []string
+	var largeFiles []WorkingFile
+	for _, path := range paths {
+		info, err := s.repo.GetWorktree().Lstat(path)
+		switch {
+		case err != nil || info.IsDir(): // Staging reports the error.
+		case info.Size() <= maxProbeSize || !s.repo.Observations.Find(path, info).ID.IsZero():
+			hashedPaths = append(hashedPaths, path)
+		default:
+			largeFiles = append(largeFiles, WorkingFile{File: trees.File{Path: path}, Info: info})
+		}
+	}
+	files, err := s.hashReadableFiles(ctx, hashedPaths)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]oid.ID, len(files))
+	for position, file := range files {
+		ids[position] = file.ID
+	}
+	isLocal := s.repo.Objects.FindPresent(ids)
+	files = slices.DeleteFunc(files, func(file WorkingFile) bool { return !isLocal[file.ID] })
+	files = append(files, largeFiles...)
+	return files[:min(len(files), maxProbeCount)], nil
+}
+
+// hashReadableFiles omits a file that is absent or unreadable, or is being saved.
+func (s switchSearch) hashReadableFiles(ctx context.Context, paths []string) ([]WorkingFile, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	files, err := hashFiles(ctx, s.repo, s.index, paths, false)
+	return slices.DeleteFunc(files, func(file WorkingFile) bool { return file.err != nil || file.IsAbsent() }), err
+}
+
+// listTargets returns the root trees of the refs that may have the version of one of probes, those with the most first. It fetches no tree.
+func (s switchSearch) listTargets(ctx context.Context, probes []WorkingFile) (targets []oid.ID, _ error) {
+	tips, err := s.repo.Refs.ListIDs(ctx, "refs/")
+	if err != nil {
+		return nil, err
+	}
+	matchCounts := map[oid.ID]int{oid.Zero: 0}
+	for _, tip := range append(tips, s.repo.ReadPseudoRef("FETCH_HEAD")) {
+		root := s.findLocalRoot(tip)
+		if _, isVisited := matchCounts[root]; isVisited {
+			continue
+		}
+		matchCounts[root] = 0
+		for _, probe := range probes {
+			version, err := s.repo.Trees.LookUpExact(root, probe.Path)
+			if err != nil {
+				return nil, err
+			}
+			if s.mayHaveVersion(probe, version) {
+				matchCounts[root]++
+			}
+		}
+		if matchCounts[root] > 0 {
+			targets = append(targets, root)
+		}
+	}
+	slices.SortStableFunc(targets, func(left, right oid.ID) int { return matchCounts[right] - matchCounts[left] })
+	return targets[:min(len(targets), maxTargetCount)], nil
+}
+
+// findLocalRoot returns zero unless tip names a commit whose tree the clone has.
+func (s switchSearch) findLocalRoot(tip oid.ID) oid.ID {
+	if tip.IsZero() || !s.repo.Objects.Has(tip) {
+		return oid.Zero
+	}
+	commit, err := s.repo.Objects.Peel(tip)
+	if err != nil {
+		return oid.Zero
+	}
+	root, err := s.repo.Trees.GetRoot(commit)
+	if err != nil || root.IsZero() || !s.repo.Objects.Has(root) {
+		return oid.Zero
+	}
+	return root
+}
+
+// mayHaveVersion compares by ID, or by size if file has no ID.
+func (s switchSearch) mayHaveVersion(file WorkingFile, version trees.File) bool {
+	if !version.Mode.IsBlob() || version.ID == s.index.Find(file.Path).ID {
+		return false
+	}
+	if !file.ID.IsZero() {
+		return file.ID == version.ID
+	}
+	if !s.repo.Objects.Has(version.ID) {
+		return false
+	}
+	prefix, size, err := s.repo.Objects.ReadBlobPrefix(version.ID, lfspointer.MaxSize)
+	if pointer, isPointer := lfspointer.Parse(prefix); isPointer {
+		return pointer.Size == file.Info.Size()
+	}
+	// A checkout can add a carriage return to each line.
+	return err == nil && size <= file.Info.Size() && file.Info.Size() <= 2*size
+}
+
+// listWrittenPaths returns nothing unless the working tree has a proper prefix of the update to the tree target.
+func (s switchSearch) listWrittenPaths(ctx context.Context, target oid.ID) ([]string, error) {
+	differences, err := s.repo.Trees.Diff(s.repo.Head, target)
+	if err != nil {
+		return nil, err
+	}
+	progress, err := s.measureProgress(trees.ListNewFiles(differences))
+	if err != nil || !progress.isIncomplete {
+		return nil, err
+	}
+	files, err := s.hashReadableFiles(ctx, ListFilePaths(progress.reached))
+	if err != nil {
+		return nil, err
+	}
+	versions := IndexByPath(progress.reached)
+	var paths, truncatedPaths []string
+	replacedCount, hasAsset := 0, false
+	for _, file := range files {
+		switch version := versions[file.Path]; {
+		case file.hasContentOf(s.repo, version.ID):
+			paths = append(paths, file.Path)
+			if file.staged.Mode != 0 {
+				replacedCount++
+				hasAsset = hasAsset || IsBinaryOnDisk(s.repo, file.Path) || s.isPointer(version)
+			}
+		case s.isTruncated(file, version):
+			truncatedPaths = append(truncatedPaths, file.Path)
+		}
+	}
+	// The user may have restored the removed files. One text file is then no evidence, since undoing an edit gives the same.
+	if len(paths) == 0 || progress.hasPendingDelete && replacedCount < 2 && !hasAsset {
+		return nil, nil
+	}
+	return append(paths, truncatedPaths...), nil
+}
+
+// switchProgress is how far an update can have come.
+type switchProgress struct {
+	// reached has the new version of each changed working file that precedes the first file that was certainly not written.
+	reached []trees.File
+	// isIncomplete reports a file that was not written, and hasPendingDelete one that was not removed.
+	isIncomplete, hasPendingDelete bool
+}
+
+// measureProgress takes the new versions of an update, in the order of their paths.
+func (s switchSearch) measureProgress(versions []trees.File) (progress switchProgress, _ error) {
+	isStopped := false
+	for _, version := range versions {
+		entry, err := s.index.LookUp(version.Path, s.repo.Objects.ReadTree)
+		if err != nil {
+			return progress, err
+		}
+		change, isChanged := s.changes[version.Path]
+		switch {
+		case entry.SkipWorktree || GetFile(entry) == version:
+		case version.IsAbsent():
+			progress.hasPendingDelete = progress.hasPendingDelete || !isChanged && entry.Mode.IsBlob()
+		case !version.Mode.IsBlob():
+		case isChanged && !change.IsUnstagedDelete:
+			if !isStopped && s.mayBeWritten(version.Path) {
+				progress.reached = append(progress.reached, version)
+			}
+		case isChanged:
+			progress.isIncomplete = true
+		case entry.Mode == 0 && (s.repo.IsOnDisk(version.Path) || s.isOutsideCheckout(version.Path)): // A written file can be ignored.
+		default:
+			progress.isIncomplete = true
+			isStopped = isStopped || !s.isPointer(version)
+		}
+	}
+	return progress, nil
+}
+
+// isOutsideCheckout reports whether a sparse checkout may omit a new file at path.
+func (s switchSearch) isOutsideCheckout(path string) bool {
+	return IsSparse(s.repo) && (s.cone == nil || !s.cone.HasFile(path))
+}
+
+func (s switchSearch) isPointer(version trees.File) bool {
+	_, isPointer := lfspointer.Parse(ReadLocalPointer(s.repo, version.ID))
+	return isPointer
+}
+
+// isTruncated reports a file that has only the start of version, or is empty.
+func (s switchSearch) isTruncated(file WorkingFile, version trees.File) bool {
+	if file.Info.Size() == 0 {
+		return true
+	}
+	content := ReadSmallWorkingFile(s.repo, file.Path, maxProbeSize)
+	if content == nil || !s.repo.Objects.Has(version.ID) {
+		return false
+	}
+	prefix, _, err := s.repo.Objects.ReadBlobPrefix(version.ID, maxProbeSize)
+	return err == nil && bytes.HasPrefix(prefix, content)
+}
