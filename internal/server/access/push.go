@@ -1,9 +1,6 @@
 package access
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -15,12 +12,8 @@ import (
 	"causal.example/causal/internal/server/ancestry"
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/refname"
-	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
-
-// A path rule compares a branch's old and new tips, so it holds for every way in which a file can change:
-// an edit, a delete, each half of a move, a carry, a merge or a forced update.
 
 // PushCheck applies the rules to one evaluation of a push.
 type PushCheck struct {
@@ -161,120 +154,4 @@ func (c *PushCheck) decide(update *refUpdate, request policy.Request) error {
 func (c *PushCheck) completeRequest(update *refUpdate, request policy.Request) policy.Request {
 	request.User, request.Ref, request.Statuses, request.Publishers = c.user, update.Ref, update.statuses, update.publishers
 	return request
-}
-
-// checkChanges decides each file that update changes on a branch of the scope scopeName.
-func (c *PushCheck) checkChanges(update *refUpdate, scopeName string) error {
-	if !c.policy.LimitsPaths(c.user, update.Ref) {
-		return nil
-	}
-	trunk, trunkTip, err := c.findTrunk(scopeName)
-	if err != nil {
-		return err
-	}
-	if trunk == update.Ref && !update.Old.IsZero() {
-		return c.visitChanges(update.Old, update.New, c.newDecider(update, ""))
-	}
-	sourceRef := trunk
-	if pushcheck.IsRescueBranch(state.GetBranchName(trunk)) {
-		sourceRef = ""
-	}
-	if !update.Old.IsZero() {
-		return c.checkSideBranch(update, sourceRef, trunkTip)
-	}
-	if err := c.visitOwnChanges(update.New, trunkTip, c.newDecider(update, "")); err != nil {
-		return err
-	}
-	// Any writer can create a scope, so the changes of its trunk are exempt only from the rules that have decided them there.
-	defaultTrunk, defaultTip, err := c.findTrunk(chain.DefaultScope)
-	if err != nil || defaultTrunk == trunk {
-		return err
-	}
-	return c.visitOwnChanges(update.New, defaultTip, c.newDecider(update, sourceRef))
-}
-
-// newDecider returns a function that decides a change of one path by update.
-func (c *PushCheck) newDecider(update *refUpdate, sourceRef string) func(path string) error {
-	return func(path string) error {
-		return c.decide(update, policy.Request{Action: policy.ActionChange, Path: path, SourceRef: sourceRef})
-	}
-}
-
-// checkSideBranch decides an update of an existing branch that is no trunk. sourceRef is empty if no rule has decided trunkTip.
-func (c *PushCheck) checkSideBranch(update *refUpdate, sourceRef string, trunkTip oid.ID) error {
-	// The sets have only denied paths, so a merge of a large trunk takes no memory for its other files.
-	isChanged, isOwnBefore, isOwnAfter := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	collectDenied := func(paths map[string]bool) func(string) error {
-		return func(path string) error {
-			if c.policy.Decide(c.completeRequest(update, policy.Request{Action: policy.ActionChange, Path: path})) != nil {
-				paths[path] = true
-			}
-			return nil
-		}
-	}
-	err := cmp.Or(c.visitChanges(update.Old, update.New, collectDenied(isChanged)), c.visitOwnChanges(update.New, trunkTip, collectDenied(isOwnAfter)))
-	if err != nil || len(isChanged)+len(isOwnAfter) == 0 {
-		return err
-	}
-	if err := c.visitOwnChanges(update.Old, trunkTip, collectDenied(isOwnBefore)); err != nil {
-		return err
-	}
-	denied := maps.Clone(isChanged)
-	maps.Copy(denied, isOwnAfter)
-	for _, path := range slices.Sorted(maps.Keys(denied)) {
-		request := policy.Request{Action: policy.ActionChange, Path: path}
-		switch {
-		case !isChanged[path] && isOwnBefore[path]:
-			continue
-		case !isChanged[path]: // A merge keeps the branch's version, and so reverts the trunk's change when the branch lands.
-			request.DiscardedRef = sourceRef
-		case !isOwnBefore[path] && !isOwnAfter[path]: // The branch has a version of the trunk both before and after the update.
-			request.SourceRef = sourceRef
-		}
-		if err := c.decide(update, request); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// findTrunk returns the trunk of the scope scopeName. For a scope that the push creates, it returns that of the default scope.
-func (c *PushCheck) findTrunk(scopeName string) (refName string, tip oid.ID, _ error) {
-	for _, name := range []string{scopeName, chain.DefaultScope} {
-		if scope, exists, err := c.ledger.GetScope(name); exists || err != nil {
-			return refname.GetBranchRef(scope.Trunk), scope.TrunkTip, err
-		}
-	}
-	return "", oid.Zero, nil
-}
-
-// visitOwnChanges visits the files in which tip differs from every one of its merge bases with trunkTip.
-func (c *PushCheck) visitOwnChanges(tip, trunkTip oid.ID, visit func(path string) error) (err error) {
-	var bases []oid.ID
-	if !trunkTip.IsZero() {
-		if bases, err = c.objects.FindMergeBases(tip, trunkTip); err != nil {
-			return err
-		}
-	}
-	if len(bases) <= 1 {
-		return c.visitChanges(cmp.Or(bases...), tip, visit)
-	}
-	differenceCounts := map[string]int{}
-	for _, base := range bases {
-		err = cmp.Or(err, c.visitChanges(base, tip, func(path string) error {
-			if differenceCounts[path]++; differenceCounts[path] == len(bases) {
-				return visit(path)
-			}
-			return nil
-		}))
-	}
-	return err
-}
-
-// visitChanges includes submodules and changes of mode, which History.Diff omits.
-func (c *PushCheck) visitChanges(oldCommit, newCommit oid.ID, visit func(path string) error) error {
-	if err := c.objects.EnsureObjects(oldCommit); err != nil {
-		return err
-	}
-	return c.objects.Git.DiffCommits(c.objects.Context, oldCommit, newCommit, func(change gitstore.Change) error { return visit(change.Path) })
 }

@@ -69,6 +69,9 @@ func checkRefPattern(pattern string) error {
 		return api.Refusef(api.CodeInvalid,
 			"Ref pattern %q must be a full ref name whose only wildcard is *, such as refs/heads/release/*.", pattern)
 	}
+	if strings.Contains(pattern, ",refs/") {
+		return api.Refusef(api.CodeInvalid, "Ref pattern %q is a list. Add one rule for each pattern.", pattern)
+	}
 	if branch, isSubmit := strings.CutPrefix(pattern, api.SubmitRefPrefix); isSubmit {
 		return api.Refusef(api.CodeInvalid, "A submit follows the rules of its branch. Use the ref pattern %q.", api.BranchRefPrefix+branch)
 	}
@@ -78,8 +81,15 @@ func checkRefPattern(pattern string) error {
 // nonASCIIClass matches a bracket expression with a character of several bytes, which it could never match as a whole.
 var nonASCIIClass = regexp.MustCompile(`\[[^\]]*[[:^ascii:]][^\]]*\]`)
 
+// ambiguousEscape matches what .gitignore reads as an escaped character. Maps\* is not among them: no name on Windows has a "*".
+var ambiguousEscape = regexp.MustCompile(`\\[][ ]|^\s*\\[#!]`)
+
 // normalizePath takes a backslash for a separator, as a lock request does.
 func normalizePath(typedPattern string) (string, error) {
+	if ambiguousEscape.MatchString(typedPattern) {
+		return "", api.Refusef(api.CodeInvalid,
+			"In path pattern %q, a backslash could be an escape or a separator. Use / between directories, and [[] for a literal bracket.", typedPattern)
+	}
 	pattern := strings.ReplaceAll(strings.TrimSpace(typedPattern), `\`, "/")
 	if rest, isAnchored := strings.CutPrefix(pattern, "./"); isAnchored {
 		pattern = "/" + rest

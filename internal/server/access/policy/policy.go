@@ -51,7 +51,8 @@ type Request struct {
 	Path string
 	// SourceRef, if set, is the trunk from which Ref takes the change. A rule that matches it has decided the change there.
 	SourceRef string
-	// DiscardedRef, if set, is the trunk whose change Ref merges and discards. Only the rules that match it apply.
+	// DiscardedRef, if set, is the trunk whose version Ref discards, by a merge or for one that no tip of that trunk had.
+	// Only the rules that match it apply.
 	DiscardedRef string
 	// Publishers are the users who earlier pushed a commit or an edit that Ref gains.
 	Publishers []string
