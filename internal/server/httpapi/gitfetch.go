@@ -154,14 +154,14 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		if isPlain && !fetch.KeepsSmallBlobs && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne && repository.HasSpaceForClone() {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
-		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })
+		return h.runUploadPack(call, h.gates.clone, repository, fetch, body, output)
 	}
-	return h.runUploadPack(call, repository, fetch, body, output)
+	return h.runUploadPack(call, nil, repository, fetch, body, output)
 }
 
-// runUploadPack lets the git program answer. The program blocks while its output does, so it then holds no core.
+// runUploadPack lets the git program answer inside class, which may be nil. The client then takes the reply from a spool.
 func (h *Handler) runUploadPack(
-	call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, body []byte, output io.Writer,
+	call *exchange, class *gate, repository *gitstore.Repository, fetch *gitproto.FetchRequest, body []byte, output io.Writer,
 ) error {
 	if fetch.IncludesTags {
 		if err := h.config.Objects.Git.SyncMirroredTags(call.ctx, call.repository); err != nil {
@@ -172,8 +172,11 @@ func (h *Handler) runUploadPack(
 	if call.isGitVersion2() {
 		protocolVersion = 2
 	}
-	return budget.Compute(call.ctx, func() error {
-		return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
+	return repository.SpoolOutput(output, func(spool io.Writer) error {
+		serve := func() error {
+			return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), spool)
+		}
+		return class.run(call.ctx, func() error { return budget.Compute(call.ctx, serve) })
 	})
 }
 

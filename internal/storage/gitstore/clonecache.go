@@ -140,7 +140,7 @@ func (r *Repository) buildClone(
 }
 
 func (r *Repository) generateClonePack(ctx context.Context, base *clonePack, wants []oid.ID) error {
-	release, err := r.acquireGitSlot(ctx)
+	release, err := r.acquireGitSlot(ctx, r.store.gitSlots)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -103,11 +105,11 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 }
 
 // acquireGitSlot waits for the turn of a git process that generates a pack, and flushes the buffer, which git cannot see.
-func (r *Repository) acquireGitSlot(ctx context.Context) (release func(), err error) {
-	if err := r.store.gitSlots.Acquire(ctx, 1); err != nil {
+func (r *Repository) acquireGitSlot(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	release = func() { r.store.gitSlots.Release(1) }
+	release = func() { slots.Release(1) }
 	if err := r.Flush(); err != nil {
 		release()
 		return nil, err
@@ -116,8 +118,8 @@ func (r *Repository) acquireGitSlot(ctx context.Context) (release func(), err er
 }
 
 // generatePack runs a git command that reads the repository for a client or a peer.
-func (r *Repository) generatePack(ctx context.Context, command gitCommand) error {
-	release, err := r.acquireGitSlot(ctx)
+func (r *Repository) generatePack(ctx context.Context, slots *semaphore.Weighted, command gitCommand) error {
+	release, err := r.acquireGitSlot(ctx, slots)
 	if err != nil {
 		return err
 	}
@@ -150,7 +152,7 @@ func (r *Repository) WritePack(ctx context.Context, wants, haves []oid.ID, outpu
 	for _, have := range haves {
 		fmt.Fprintf(&revisions, "^%s\n", have)
 	}
-	return r.generatePack(ctx, gitCommand{
+	return r.generatePack(ctx, r.store.replicationSlots, gitCommand{
 		arguments: []string{"pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet"},
 		input:     &revisions,
 		output:    output,
@@ -158,8 +160,9 @@ func (r *Repository) WritePack(ctx context.Context, wants, haves []oid.ID, outpu
 }
 
 // ServeUploadPack answers one stateless fetch request of protocol version 0, 1 or 2 through the git program.
+// It holds a slot until output has taken the reply, so a client's connection belongs behind SpoolOutput.
 func (r *Repository) ServeUploadPack(ctx context.Context, protocolVersion int, request io.Reader, output io.Writer) error {
-	return r.generatePack(ctx, gitCommand{
+	return r.generatePack(ctx, r.store.gitSlots, gitCommand{
 		arguments:   []string{"upload-pack", "--stateless-rpc", "--strict", "."},
 		environment: []string{fmt.Sprintf("GIT_PROTOCOL=version=%d", protocolVersion)},
 		input:       request,

@@ -65,6 +65,10 @@ type Store struct {
 	caches    *caches
 	// gitSlots and packBuildSlots bound the packs that git and this process generate at one time.
 	gitSlots, packBuildSlots *semaphore.Weighted
+	// replicationSlots is gitSlots for the packs of peers, backups and the journal, so that those never wait for clients.
+	replicationSlots *semaphore.Weighted
+	// spooledBytes is the total of all outputSpools.
+	spooledBytes atomic.Int64
 	// fetchMemoryBytes is the total of all memoryLeases.
 	fetchMemoryBytes atomic.Int64
 
@@ -82,12 +86,13 @@ func Open(config Config) (*Store, error) {
 		return nil, wrapStorageError(err)
 	}
 	return &Store{
-		directory:      directory,
-		logger:         cmp.Or(config.Logger, slog.Default()),
-		caches:         newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		gitSlots:       semaphore.NewWeighted(int64(max(minGitPrograms, budget.CountCores()))),
-		packBuildSlots: semaphore.NewWeighted(int64(max(2, getBulkWorkerCount()))),
-		repositories:   make(map[string]func() (*Repository, error)),
+		directory:        directory,
+		logger:           cmp.Or(config.Logger, slog.Default()),
+		caches:           newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		gitSlots:         semaphore.NewWeighted(int64(max(minGitPrograms, budget.CountCores()))),
+		replicationSlots: semaphore.NewWeighted(int64(max(minGitPrograms, budget.CountCores()))),
+		packBuildSlots:   semaphore.NewWeighted(int64(max(2, getBulkWorkerCount()))),
+		repositories:     make(map[string]func() (*Repository, error)),
 	}, nil
 }
 
