@@ -19,7 +19,7 @@ type ChangeCounts map[string]int
 func CountChanges(ctx context.Context, git *gitstore.Reader, commits []oid.ID) (ChangeCounts, error) {
 	counts := ChangeCounts{}
 	for _, commit := range commits {
-		err := visitOwnChanges(ctx, git, commit, func(change gitstore.Change) error {
+		err := git.DiffAllParents(ctx, commit, func(change gitstore.Change) error {
 			counts[change.Path]++
 			return nil
 		})
@@ -28,25 +28,6 @@ func CountChanges(ctx context.Context, git *gitstore.Reader, commits []oid.ID) (
 		}
 	}
 	return counts, nil
-}
-
-// visitOwnChanges visits the files in which commit differs from every parent. Change.Old is that of the first parent.
-func visitOwnChanges(ctx context.Context, git *gitstore.Reader, commit oid.ID, visit func(gitstore.Change) error) error {
-	parents, err := git.GetParents(commit)
-	if err != nil {
-		return err
-	}
-	if len(parents) == 0 {
-		parents = []oid.ID{oid.Zero}
-	}
-	return git.DiffCommits(ctx, parents[0], commit, func(change gitstore.Change) error {
-		for _, parent := range parents[1:] {
-			if entry, err := findFile(git, parent, change.Path); err != nil || entry == change.New {
-				return err
-			}
-		}
-		return visit(change)
-	})
 }
 
 // findFile returns the entry of path in commit, or the zero Entry for a directory.
@@ -66,7 +47,7 @@ func (m Merger) checkNetChanges(ctx context.Context, tip, result oid.ID, commits
 	}
 	changesByPath := map[string][]gitstore.Change{}
 	for _, commit := range commits {
-		err := visitOwnChanges(ctx, m.Source, commit, func(change gitstore.Change) error {
+		err := m.Source.DiffAllParents(ctx, commit, func(change gitstore.Change) error {
 			changesByPath[change.Path] = append(changesByPath[change.Path], change)
 			return nil
 		})

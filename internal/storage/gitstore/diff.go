@@ -3,6 +3,7 @@ package gitstore
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/object"
@@ -58,9 +59,16 @@ func joinPath(directory, name []byte) ([]byte, error) {
 	return path, nil
 }
 
-func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte) error {
-	if oldID == newID {
+// diffTrees omits the entries that newID shares with one of the trees otherIDs.
+func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte, otherIDs ...oid.ID) (err error) {
+	if oldID == newID || slices.Contains(otherIDs, newID) {
 		return nil
+	}
+	var otherChanges map[entryName][]oid.ID
+	if len(otherIDs) > 0 {
+		if otherChanges, err = d.findCommonChanges(otherIDs, newID); err != nil {
+			return err
+		}
 	}
 	oldTree, oldErr := d.reader.readTree(oldID)
 	newTree, newErr := d.reader.readTree(newID)
@@ -82,15 +90,29 @@ func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte) error {
 		} else if d.budget < 0 {
 			return newInvalidError("at %.100q, repeated subtrees expand to more than %d times their stored entries", path, MaxWalkRatio)
 		}
-		if d.visitedCount++; d.visitedCount > MaxWalkLength {
-			return newInvalidError("two trees differ in more than %d entries", MaxWalkLength)
+		if err := d.countVisit(); err != nil {
+			return err
 		}
 		if change.Old.Mode == change.New.Mode && change.Old.ID == change.New.ID {
 			return nil // Only the encoding of the mode differs.
 		}
+		var otherEntryIDs []oid.ID
+		if len(otherIDs) > 0 {
+			if otherEntryIDs = otherChanges[getEntryName(change)]; otherEntryIDs == nil {
+				return nil
+			}
+		}
 		if entry.Mode == object.ModeTree {
-			return d.diffTrees(change.Old.ID, change.New.ID, append(path, '/'))
+			return d.diffTrees(change.Old.ID, change.New.ID, append(path, '/'), otherEntryIDs...)
 		}
 		return d.visit(Change{Path: string(path), Old: newEntry(change.Old), New: newEntry(change.New)})
 	})
+}
+
+func (d *differ) countVisit() error {
+	d.visitedCount++
+	if d.visitedCount > MaxWalkLength {
+		return newInvalidError("two trees differ in more than %d entries", MaxWalkLength)
+	}
+	return nil
 }
