@@ -28,6 +28,9 @@ func TestRulesHoldForStockClientsAndSurviveARestore(t *testing.T) {
 	admin.Run("causald", "repo", "rule", "add", name, "--ref", "refs/heads/*", "--path", "Maps/**", "--allow", "leads")
 	admin.Run("causald", "repo", "rule", "add", name, "--ref", "refs/heads/main", "--require-status", "review", "--status-from", "leads", "--exclude-pusher")
 	admin.RunExpectingFailure("one rule for each", "causald", "repo", "rule", "add", name, "--ref", "refs/heads/*", "--path", "a", "--path", "b")
+	admin.RunExpectingFailure("one rule for each", "causald", "repo", "rule", "add", name, "--ref", "refs/heads/a", "--ref", "refs/heads/b")
+	admin.RunExpectingFailure("--status-from has an empty value", "causald", "repo", "rule", "add", name,
+		"--ref", "refs/heads/main", "--require-status", "build", "--status-from", "")
 
 	commit := bob.CommitFile("notes.txt", "1")
 	requireRules := func() {

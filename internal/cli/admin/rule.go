@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -23,14 +25,13 @@ func newRuleCommand(remote *connection) *cobra.Command {
 
 func newAddRuleCommand(remote *connection) *cobra.Command {
 	var rule api.Rule
-	var paths, actions []string
+	var refs, paths, actions []string
 	command := remote.newCommand("add REPO", "Add a rule and print its id",
 		func(command *cobra.Command, server *client.Client, _ []string) error {
-			// With a single-valued flag, a second --path would leave the first unprotected.
-			if len(paths) > 1 || len(paths) == 1 && paths[0] == "" {
-				return errors.New("--path takes one nonempty pattern: add one rule for each")
+			if err := checkRuleFlags(command.Flags(), refs, paths); err != nil {
+				return err
 			}
-			rule.Path = cmp.Or(paths...)
+			rule.Ref, rule.Path = cmp.Or(refs...), cmp.Or(paths...)
 			for _, action := range actions {
 				rule.Actions = append(rule.Actions, api.RefAction(action))
 			}
@@ -42,7 +43,7 @@ func newAddRuleCommand(remote *connection) *cobra.Command {
 			return err
 		})
 	flags := command.Flags()
-	flags.StringVar(&rule.Ref, "ref", "", "`PATTERN` of full ref names, in which * matches any text, such as 'refs/heads/release/*' (required)")
+	flags.StringArrayVar(&refs, "ref", nil, "`PATTERN` of full ref names, in which * matches any text, such as 'refs/heads/release/*' (required)")
 	flags.StringArrayVar(&paths, "path", nil, "limit the locks and changes of the files that match `GLOB`, as in .gitignore, instead of the refs")
 	flags.StringSliceVar(&actions, "action", nil, "limit only this `ACTION`: create, push, force or delete (repeatable; default all)")
 	flags.StringSliceVar(&rule.Allow, "allow", nil, "allow this `USER_OR_GROUP` (repeatable; default nobody, or with --require-status every writer)")
@@ -50,6 +51,19 @@ func newAddRuleCommand(remote *connection) *cobra.Command {
 	flags.StringSliceVar(&rule.StatusAuthors, "status-from", nil, "count only the statuses of this `USER_OR_GROUP` (repeatable)")
 	flags.BoolVar(&rule.ExcludesPusher, "exclude-pusher", false, "ignore the statuses of the user who pushes, and of those who pushed a commit or an edit that the ref gains")
 	return command
+}
+
+// checkRuleFlags refuses the arguments with which a rule would protect less than was typed, such as an unset variable.
+func checkRuleFlags(flags *pflag.FlagSet, refs, paths []string) (err error) {
+	if len(refs) > 1 || len(paths) > 1 {
+		return errors.New("--ref and --path take one pattern each: add one rule for each")
+	}
+	flags.Visit(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList && (len(list.GetSlice()) == 0 || slices.Contains(list.GetSlice(), "")) {
+			err = fmt.Errorf("--%s has an empty value", flag.Name)
+		}
+	})
+	return err
 }
 
 func listRules(command *cobra.Command, server *client.Client, _ []string) error {

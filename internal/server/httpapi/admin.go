@@ -76,8 +76,8 @@ func (h *Handler) setAdmin(call *exchange, request api.SetAdminRequest) (api.Use
 	return h.config.Accounts.SetAdmin(call.ctx, call.caller, call.request.PathValue("user"), request.IsAdmin)
 }
 
-func (h *Handler) createToken(call *exchange, request api.CreateTokenRequest) (api.Token, error) {
-	return h.config.Accounts.CreateToken(call.ctx, call.caller, call.request.PathValue("user"), request)
+func (h *Handler) createToken(call *exchange, request strictRequest[api.CreateTokenRequest]) (api.Token, error) {
+	return h.config.Accounts.CreateToken(call.ctx, call.caller, call.request.PathValue("user"), request.value)
 }
 
 func (h *Handler) revokeToken(call *exchange, _ struct{}) (api.User, error) {

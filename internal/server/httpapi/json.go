@@ -91,6 +91,16 @@ func serveJSON[Request, Reply any](h *Handler, sizeLimit int64, serve func(*exch
 	})
 }
 
+// strictRequest is a body in which an unknown field is an error, because ignoring a misspelled one would grant more than was asked.
+type strictRequest[Request any] struct{ value Request }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *strictRequest[Request]) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&r.value)
+}
+
 // withJSONBody is serveJSON for a handler that writes its own reply.
 func withJSONBody[Request any](h *Handler, sizeLimit int64, handle func(*exchange, Request) error) handlerFunc {
 	return func(call *exchange) error {

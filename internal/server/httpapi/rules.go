@@ -35,8 +35,8 @@ func (h *Handler) listRules(call *exchange) (api.RuleList, bool, error) {
 	return h.config.Repo.Access.ListRules(call.ctx, call.getRepoRequest())
 }
 
-func (h *Handler) addRule(call *exchange, rule api.Rule) (api.Rule, error) {
-	return h.config.Repo.Access.AddRule(call.ctx, call.getRepoRequest(), rule)
+func (h *Handler) addRule(call *exchange, rule strictRequest[api.Rule]) (api.Rule, error) {
+	return h.config.Repo.Access.AddRule(call.ctx, call.getRepoRequest(), rule.value)
 }
 
 func (h *Handler) removeRule(call *exchange, _ struct{}) (api.Rule, error) {

@@ -10,6 +10,7 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -171,7 +172,8 @@ func (s *site) requireUser(handle func(*visit) error) func(*visit) error {
 			return err
 		}
 		v.page.User = v.identity.Caller.Name
-		if name := api.ParseRepositoryName(v.request.PathValue("repository")); name != "" {
+		if pathName := v.request.PathValue("repository"); pathName != "" {
+			name := cmp.Or(api.ParseRepositoryName(pathName), pathName) // The name ".git" would otherwise be empty.
 			if v.page.role, err = s.Accounts.Authorize(v.ctx, v.identity.Caller, name, state.RoleRead); err != nil {
 				return err
 			}
