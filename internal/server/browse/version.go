@@ -144,7 +144,7 @@ func (s *Service) readContent(ctx context.Context, request Request, reader *gits
 			return convertError(err)
 		}
 		defer stream.Close()
-		return read(stream)
+		return convertError(read(stream))
 	}
 	// A slot bounds the memory instead of budget.Reserve, with which a slow client would delay pushes.
 	if content.size > maxSmallBlobSize {

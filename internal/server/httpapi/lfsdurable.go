@@ -22,6 +22,9 @@ func (h *Handler) selectDurableObjects(call *exchange, request objectList) (obje
 	if err != nil {
 		return objectList{}, err
 	}
+	// Hashing can take minutes. After a keepalive, an error is a reply without objects, so the client deletes nothing.
+	call.setJSONContentType()
+	defer startKeepalives(call, " ")()
 	durable, err := h.config.Objects.LFS.SelectDurableLFS(call.ctx, call.repository, objects)
 	reply := objectList{Objects: make([]batchObject, len(durable))}
 	for index, object := range durable {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/server/lfssync"
@@ -361,25 +360,6 @@ func (h *Handler) downloadObject(call *exchange) error {
 	if format != (lfswire.Format{}) {
 		return sender.WriteBody(call, call.flush, content)
 	}
-	if err := verifyBeforePartialRead(content, size, call.request.Header.Get("Range")); err != nil {
-		return err
-	}
 	call.Header().Set("ETag", strconv.Quote(id.String()))
-	// After a failed read the reply is shorter than its Content-Length, which the client detects.
-	http.ServeContent(call, call.request, "", time.Time{}, content)
-	return nil
-}
-
-// verifyBeforePartialRead reads the last byte of content if the response to ranges could end before it. An object that is
-// still arriving withholds that byte until its hash is verified, and only that keeps wrong bytes out of a complete response.
-func verifyBeforePartialRead(content io.ReadSeeker, size int64, ranges string) error {
-	_, end, _ := strings.Cut(ranges, "-")
-	if size == 0 || end == "" || end == strconv.FormatInt(size-1, 10) {
-		return nil
-	}
-	_, err := content.Seek(-1, io.SeekEnd)
-	if err == nil {
-		_, err = io.ReadFull(content, make([]byte, 1))
-	}
-	return err
+	return lfswire.ServeContent(call, call.request, content)
 }

@@ -3,6 +3,7 @@ package lfslocal
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 
@@ -32,6 +33,20 @@ func (s *Store) CheckLFSDirectory(ctx context.Context, repository string, object
 		"ones: mount its volume and restart it, or upload only those with \"git lfs push --all origin origin/BRANCH\" in a clone of all history. "+
 		"If they are gone, stop it, delete objectsync/%s in its data directory and start it.",
 		s.name, objectnotes.FileName)
+}
+
+// RefuseUnprovenDirectory returns an error if this replica is the only voter, and its LFS directory has replaced another store
+// while no object has a record. Nothing is missing from such a directory, so filling it cannot tell it from a mount point.
+func (s *Store) RefuseUnprovenDirectory(ctx context.Context) error {
+	isReplaced := s.IsFillingStore(ctx) && s.notes.Get().ReplacedStoreID != s.stores.GetStoreID(s.name)
+	if !isReplaced || s.blobs.GetLocation() != blobstore.DirectoryLocation || len(s.peers.GetCluster().ListVotingPeers()) > 0 {
+		return nil
+	}
+	if hasRecord, err := s.records.HasAnyLFSRecord(); hasRecord || err != nil {
+		return err
+	}
+	return fmt.Errorf("the lfs directory is not this replica's previous store: mount its volume and restart the replica, "+
+		"or to keep this directory, stop the replica, delete %s and start it", s.notes.Path)
 }
 
 // mountGuard applies CheckLFSDirectory to each write, whether it comes from a client or from a read replica.

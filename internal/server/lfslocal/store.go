@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/server/objectdir"
 	"causal.example/causal/internal/server/objectnotes"
@@ -38,6 +39,7 @@ type Config struct {
 	Directories *objectdir.Monitor
 	Notes       *objectnotes.File
 	Peers       *peerset.Set
+	Jobs        *background.Runner
 	// AwaitPending returns once an upload of id that was acknowledged from memory is stored.
 	AwaitPending func(ctx context.Context, repository string, id blobstore.ID)
 	// ReportCorruption is called for a copy whose read has failed.
@@ -60,12 +62,14 @@ type Store struct {
 	directories      *objectdir.Monitor
 	notes            *objectnotes.File
 	peers            *peerset.Set
+	jobs             *background.Runner
 	awaitPending     func(ctx context.Context, repository string, id blobstore.ID)
 	reportCorruption func(repository string, object blobstore.Object)
 
-	transfers    sync.Map // lfsrecord.Key -> chan struct{}, closed when the transfer ends
-	spools       *spoolIndex
-	copySyncSlot *semaphore.Weighted
+	transfers     sync.Map // lfsrecord.Key -> chan struct{}, closed when the transfer ends
+	spools        *spoolIndex
+	copySyncSlot  *semaphore.Weighted
+	verifications verifications
 }
 
 // NewStore returns the store, and notes whether it has replaced another.
@@ -74,6 +78,7 @@ func NewStore(ctx context.Context, config Config) *Store {
 		name: config.Name, isCache: config.IsCache, previous: config.Previous, records: config.Records,
 		stores: config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
 		awaitPending: config.AwaitPending, reportCorruption: config.ReportCorruption, copySyncSlot: semaphore.NewWeighted(1),
+		jobs: config.Jobs, verifications: verifications{byKey: map[lfsrecord.Key]*verification{}},
 	}
 	s.damageFilter = &damageFilter{Store: purgeFilter{config.Blobs, config.Records, s.CheckStoreIsExclusive}}
 	s.spools = &spoolIndex{Store: mountGuard{Store: s.damageFilter, local: s}}

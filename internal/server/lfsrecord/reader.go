@@ -79,6 +79,20 @@ func HasAwaitedLFS(view *state.View, repository string) bool {
 	return false
 }
 
+// HasAnyLFSRecord reports whether an accepted commit of some repository refers to an object.
+func (r *Reader) HasAnyLFSRecord() (hasRecord bool, err error) {
+	err = r.state.Read(func(view *state.View) error {
+		for repository := range state.Repositories.Scan(view) {
+			for range state.RepositoryKeys(repository.Name).LFSObjects().Scan(view) {
+				hasRecord = true
+				return nil
+			}
+		}
+		return nil
+	})
+	return hasRecord, err
+}
+
 // ScanLFSRecords yields the objects that a repository's accepted commits refer
 // to and whose ids are above after, in id order and in batches. Each batch comes from the state of its moment,
 // so that a slow caller does not hold a view.

@@ -217,9 +217,27 @@ func (c *Confirmer) SelectDurableLFS(ctx context.Context, repository string, obj
 		if err != nil {
 			return nil, err
 		}
-		durable = append(durable, lfsrecord.SelectByIndex(batch, func(index int) bool {
-			return isDurable(slices.DeleteFunc(search.Copies[index], func(stored lfslocal.Copy) bool { return stored.Size != batch[index].Size }))
-		})...)
+		// Copies in two stores were verified separately, and repair each other. A single one is hashed first.
+		unverified := map[peer.Address][]blobstore.Object{}
+		for index, object := range batch {
+			copies := slices.DeleteFunc(search.Copies[index], func(stored lfslocal.Copy) bool {
+				return stored.Size != object.Size || !current.Voters[stored.Address.Name]
+			})
+			switch {
+			case !isDurable(copies):
+			case slices.ContainsFunc(copies, func(stored lfslocal.Copy) bool { return stored.StoreID != copies[0].StoreID }):
+				durable = append(durable, object)
+			default:
+				unverified[copies[0].Address] = append(unverified[copies[0].Address], object)
+			}
+		}
+		for address, stored := range unverified {
+			report, err := c.locator.findLFSAt(ctx, address, FindLFSRequest{Repository: repository, Objects: stored, ShouldVerify: true})
+			if err != nil {
+				return nil, c.peers.NewUnavailableError(ctx, err, "replica %s did not verify its LFS objects", address.Name)
+			}
+			durable = append(durable, lfsrecord.SelectByIndex(stored, func(index int) bool { return report.Sizes[index] == stored[index].Size })...)
+		}
 	}
 	return durable, nil
 }

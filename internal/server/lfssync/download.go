@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/server/lfsfetch"
 	"causal.example/causal/internal/server/lfslocal"
 	"causal.example/causal/internal/server/lfsrecord"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/blobstore"
 )
@@ -169,14 +170,28 @@ func (d *Downloader) OpenLFS(ctx context.Context, repository string, id blobstor
 	if err != nil {
 		return nil, 0, cmp.Or(d.records.RefusePurged(repository, id), err)
 	}
+	if stored, isStored := content.(lfswire.StoredContent); isStored {
+		stored.ReadSeekCloser = d.local.StopAtPurge(repository, id, stored.ReadSeekCloser)
+		return stored, size, nil
+	}
 	return d.local.StopAtPurge(repository, id, content), size, nil
+}
+
+// openStoredCopy returns an lfswire.StoredContent.
+func (d *Downloader) openStoredCopy(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	content, size, err := d.local.OpenStoredLFS(ctx, repository, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	verify := func() error { return d.local.VerifyLocalLFS(ctx, repository, id) }
+	return lfswire.StoredContent{ReadSeekCloser: content, Verify: verify}, size, nil
 }
 
 // openAnyCopy returns an object's content and size, or blobstore.ErrNotFound. If the
 // local store lacks the object or is down, the content is that of its fetch from
 // the nearest peer, and is verified only once its last byte has been read.
 func (d *Downloader) openAnyCopy(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
-	if content, size, err := d.local.OpenStoredLFS(ctx, repository, id); err == nil {
+	if content, size, err := d.openStoredCopy(ctx, repository, id); err == nil {
 		return content, size, nil
 	}
 	key := lfsrecord.Key{Repository: repository, ID: id}
@@ -194,7 +209,7 @@ func (d *Downloader) openAnyCopy(ctx context.Context, repository string, id blob
 		// A cache may evict the copy that it has just reported, and the fetch then takes it from a peer.
 		return d.fetcher.OpenLocated(ctx, key, copies)
 	case hasAnyCopy(copies), isRecorded && d.local.RestoreLocalCopy(ctx, repository, id) == nil:
-		return d.local.OpenLocalLFS(ctx, repository, id)
+		return d.openStoredCopy(ctx, repository, id)
 	case err != nil:
 		return nil, 0, err
 	case isRecorded && len(search.SilentNames) > 0, slices.Contains(search.SilentNames, d.name):

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"causal.example/causal/internal/panics"
@@ -48,6 +49,8 @@ type FindLFSRequest struct {
 	Objects    []blobstore.Object `json:"objects"`
 	// ShouldFetch makes the replica first copy the objects that it lacks.
 	ShouldFetch bool `json:"should_fetch"`
+	// ShouldVerify makes the replica hash its copies, and report one that fails as absent.
+	ShouldVerify bool `json:"should_verify,omitempty"`
 }
 
 func (l *Locator) handleFindLFS(ctx context.Context, _ string, request FindLFSRequest) (lfslocal.Report, error) {
@@ -61,7 +64,25 @@ func (l *Locator) handleFindLFS(ctx context.Context, _ string, request FindLFSRe
 		}
 	}
 	sizes, err := l.local.StatLocalLFS(ctx, request.Repository, request.Objects)
+	if err == nil && request.ShouldVerify {
+		err = l.verifyCopies(ctx, request, sizes)
+	}
 	return lfslocal.Report{StoreID: storeID, Sizes: sizes, VoterStoreIDs: l.stores.ListVoterStoreIDs()}, err
+}
+
+// verifyCopies sets the size of each object of request whose copy cannot be verified to UnknownSize.
+func (l *Locator) verifyCopies(ctx context.Context, request FindLFSRequest, sizes []int64) error {
+	var group errgroup.Group
+	group.SetLimit(lfslocal.ParallelVerificationCount)
+	for index, object := range request.Objects {
+		group.Go(panics.Wrap(func() error {
+			if ctx.Err() == nil && l.local.VerifyLocalLFS(ctx, request.Repository, object.ID) != nil {
+				sizes[index] = lfsrecord.UnknownSize
+			}
+			return context.Cause(ctx)
+		}))
+	}
+	return group.Wait()
 }
 
 // broadcastFindLFS sends request to peers and to this replica.

@@ -83,7 +83,7 @@ func New(config Config) *Service {
 	repairer := new(Repairer) // The store and the locator call it, and it calls them.
 	local := lfslocal.NewStore(jobs.GetContext(), lfslocal.Config{
 		Name: name, Blobs: config.Blobs, IsCache: config.IsCache, Previous: config.Previous, Records: records, Stores: stores, Directories: config.Directories,
-		Notes: config.Notes, Peers: peers, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
+		Notes: config.Notes, Peers: peers, Jobs: jobs, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
 	})
 	blobs := local.GetBlobs()
 	codec := lfswire.NewCodec(local.OpenUntilPurged)

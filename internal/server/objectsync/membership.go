@@ -233,6 +233,9 @@ func (s *Service) fillNewStore(ctx context.Context) error {
 		goal.lossError = fmt.Errorf("it may be in a store that this replica used before, or below a mount point: copy that store's objects to %s, "+
 			"or if they are gone, stop the replica, delete %s and start it", s.blobs.GetLocation(), s.notes.Path)
 	}
+	if err := s.LFS.RefuseUnprovenDirectory(ctx); err != nil {
+		return err
+	}
 	if err := s.rejoinCluster(ctx, goal); err != nil {
 		return err
 	}

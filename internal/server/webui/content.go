@@ -3,12 +3,11 @@ package webui
 import (
 	"io"
 	"mime"
-	"net/http"
 	"path"
 	"strings"
-	"time"
 
 	"causal.example/causal/internal/server/browse"
+	"causal.example/causal/internal/server/lfswire"
 )
 
 // These patterns transfer a file instead of rendering a page, so they may take as long as their client.
@@ -49,9 +48,11 @@ func (s *site) downloadFile(v *visit) error {
 		v.setUserContentHeaders("application/octet-stream", "no-store")
 		fileName := strings.ToValidUTF8(path.Base(id.Path), "_")
 		v.writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
-		// After a failed read the reply is shorter than its Content-Length, which the browser detects.
-		http.ServeContent(v.writer, v.request, "", time.Time{}, content)
-		return nil
+		err := lfswire.ServeContent(v.writer, v.request, content)
+		if err != nil {
+			v.writer.Header().Del("Content-Disposition") // The error page is no attachment.
+		}
+		return err
 	})
 }
 
