@@ -178,6 +178,9 @@ func (p *Attempt) checkRefCreations(s *evaluation.Session, commands []gitproto.C
 	if s.Txn == nil {
 		pendingTips = p.Journal.Tips
 	}
+	if err := p.checkShadowedRefs(s, commands, pendingTips); err != nil {
+		return err
+	}
 	creations := PlanRefCreations(s, commands, pendingTips)
 	for _, clash := range creations.Clashes {
 		if !p.Options.IsImport || !clash.isSpellingOnly() {

@@ -29,7 +29,7 @@ func (p *Attempt) CheckRefNames(commands []gitproto.Command) error {
 		case !utf8.ValidString(command.Ref) && !p.IsServerMade && !p.Options.IsImport:
 			// Lock requests and a clone's record of its pushes are JSON, in which the name would become that of another ref.
 			return api.Refusef(api.CodeInvalid, "The name %q is not UTF-8. Push under another name, and delete this one if the server has it.", command.Ref)
-		case command.Old.IsZero() && !p.IsServerMade && !p.Options.IsImport && isReservedRef(command.Ref):
+		case command.Old.IsZero() && !p.IsServerMade && !p.Options.IsImport && (isReservedRef(command.Ref) || hasReservedShortName(command.Ref)):
 			return api.Refusef(api.CodeInvalid, "The name %s is reserved. Use another name.", command.Ref)
 		}
 	}
