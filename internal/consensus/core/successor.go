@@ -47,10 +47,14 @@ func getInheritedEntry(replaced *wire.ReplacedCluster) entryID {
 	return entryID{term: replaced.LastTerm, index: replaced.LastIndex}
 }
 
+// isCache reports whether the member with name is a cache replica. No cluster can be recovered from one, so its later
+// entries neither contest a successor nor keep it from joining it.
+func (c *Core) isCache(name string) bool { return findMemberByName(c.knownTable, name).GetIsCache() }
+
 // answerReplacedCluster sends the known table to the address in ping, because a member of this cluster may run
 // under senderName at another one.
 func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replaced *wire.ReplacedCluster) {
-	isLater := getInheritedEntry(replaced).isBehind(entryID{term: ping.LastTerm, index: ping.LastIndex})
+	isLater := getInheritedEntry(replaced).isBehind(entryID{term: ping.LastTerm, index: ping.LastIndex}) && !c.isCache(senderName)
 	if peer := c.getPeer(senderName); isLater && peer != nil && !peer.isForeign {
 		peer.isForeign = true
 		c.logger.Error("a member of the replaced cluster has later entries than this cluster, and does not join it",
@@ -97,6 +101,9 @@ func (c *Core) receiveSuccessor(senderName string, successor *wire.MemberTable) 
 	case !getInheritedEntry(replaced).isBehind(c.log.last):
 		c.knownTable = successor
 		c.Halt(fmt.Errorf("%w: a recovered cluster that has all of its entries has replaced its own", ErrMustRejoin))
+	case c.isCache(c.name):
+		c.knownTable = successor
+		c.Halt(fmt.Errorf("%w: a recovered cluster has replaced its own, and discards the later entries of a cache replica", ErrMustRejoin))
 	case isPending || successor.IsForming:
 		// The successor has taken no command, and this replica's cluster may still have its majority.
 	default:
