@@ -161,7 +161,8 @@ submit_behind_the_tip() {
   git pull --ff-only
 }
 
-has_sidecar_history() { [[ $commit != @(5ce105f|33e25ab|697aad8) ]]; }
+# The last release whose sidecars need the migration. Later ones refuse the edits of change_sidecars.
+has_sidecar_history() { [[ $commit == eb6fd39c ]]; }
 
 # The first part is flushed to the replicas' state, and is in the backup.
 start_cluster 0

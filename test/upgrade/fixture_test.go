@@ -37,6 +37,7 @@ var releases = []release{
 		commit: "eb6fd39c", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap", "Unity/Carried.umap"},
 		sidecarLocks: []string{"Unity/Held.umap", "Unity/Locked/Alone.umap", "Unity/Locked/Split.umap"},
 	},
+	{commit: "665398b9", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
 }
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

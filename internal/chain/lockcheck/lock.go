@@ -154,7 +154,7 @@ func isVacant(rules *chain.Rules, commit oid.ID, key filekey.Key) (bool, error) 
 
 // canEditFrom is ContainsHead, extended by IsAheadOfHead.
 func canEditFrom(rules chain.Rules, fileChain *chain.FileChain, at chain.Snapshot) (bool, error) {
-	if containsHead, err := fileChain.ContainsHead(at); err != nil || containsHead || !fileChain.Record.Head.IsBase() {
+	if containsHead, err := fileChain.ContainsHead(at); err != nil || containsHead {
 		return containsHead, err
 	}
 	return overlay.New(rules).IsAheadOfHead(fileChain, at)

@@ -7,22 +7,22 @@ import (
 )
 
 // HasUnlinkedSidecarEdit reports whether at has an edit of a sidecar that was made while the sidecar was mergeable,
-// on top of the base link that is still its head. Such a commit lacks no link.
+// on top of the link that is still its head: a base link, or one that an upgrade or an import gave it. Such a commit lacks no link.
 func (o *Overlay) HasUnlinkedSidecarEdit(fileChain *chain.FileChain, at chain.Snapshot) (bool, error) {
-	base := fileChain.Record.Head
-	if fileChain.OwnerKey == "" || !base.IsBase() || base.Content.IsZero() || at.Commit.IsZero() {
+	head := fileChain.Record.Head
+	if fileChain.OwnerKey == "" || head.Content.IsZero() || at.Commit.IsZero() {
 		return false, nil
 	}
 	if indexes, err := fileChain.ListIndexes(at.GetContent()); err != nil || len(indexes) > 0 {
 		return false, err
 	}
-	forkPoints, err := o.FindMergeBases(at.Commit, base.Revision)
+	forkPoints, err := o.FindMergeBases(at.Commit, head.Revision)
 	if err != nil {
 		return false, err
 	}
 	return sets.ContainsMatch(forkPoints, func(forkPoint oid.ID) (bool, error) {
 		position, err := fileChain.GetCommitPosition(forkPoint)
-		return position == base.Index, err
+		return position == head.Index, err
 	})
 }
 

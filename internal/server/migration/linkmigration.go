@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/evaluation"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -166,6 +167,10 @@ func (m *linkMigration) recordStep(scope string, ids []chain.LinkID) error {
 		}
 		return err
 	})
+	if errors.Is(err, gitstore.ErrMissingObject) {
+		m.Logger.Warn("the migration skips the moves of a lost commit", "repository", m.request.Repository, "error", err)
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/server/evaluation"
 	"causal.example/causal/internal/server/push"
 	"causal.example/causal/internal/server/refname"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -45,12 +46,20 @@ func (m *linkMigration) groupSidecars(scope string) error {
 		return err
 	}
 	for keys := range slices.Chunk(editedKeys, migrationBatchSize) {
-		if err := m.linkSidecars(scope, keys); err != nil {
+		err := isolateLosses(keys, func(part []filekey.Key) error { return m.linkSidecars(scope, part) }, func(key filekey.Key, cause error) error {
+			// An edit of its sidecars stays unlinked, so its merge needs a choice.
+			m.Logger.Warn("the migration skips the sidecars of a file with a lost commit", "repository", m.request.Repository, "file", key, "error", cause)
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}
 	for batch := range slices.Chunk(heldSidecars, migrationBatchSize) {
-		if err := m.updateScope(scope, func(current *evaluation.Session) error { return transferSidecarLocks(current, batch) }); err != nil {
+		transfer := func(part []*state.VersionedFile) error {
+			return m.updateScope(scope, func(current *evaluation.Session) error { return transferSidecarLocks(current, part) })
+		}
+		if err := isolateLosses(batch, transfer, m.releaseSidecarLock); err != nil {
 			return err
 		}
 	}
@@ -58,6 +67,34 @@ func (m *linkMigration) groupSidecars(scope string) error {
 		record, _ := current.Keys.Scope(scope).Get(current.Txn)
 		record.GroupsSidecars = true
 		current.Keys.Scope(scope).Put(current.Txn, record)
+		return nil
+	})
+}
+
+// isolateLosses calls migrate with parts of items, and handleLoss with each item that needs a Git object which no
+// replica has. Waiting for that object would keep the whole repository from taking locks and pushes.
+func isolateLosses[Item any](items []Item, migrate func([]Item) error, handleLoss func(Item, error) error) error {
+	err := migrate(items)
+	if !errors.Is(err, gitstore.ErrMissingObject) {
+		return err
+	}
+	if len(items) == 1 {
+		return handleLoss(items[0], err)
+	}
+	middle := len(items) / 2
+	if err := isolateLosses(items[:middle], migrate, handleLoss); err != nil {
+		return err
+	}
+	return isolateLosses(items[middle:], migrate, handleLoss)
+}
+
+// releaseSidecarLock ends a lock whose transfer cannot be checked.
+func (m *linkMigration) releaseSidecarLock(held *state.VersionedFile, _ error) error {
+	return m.updateScope(held.Scope, func(current *evaluation.Session) error {
+		if sidecar, _ := held.Record().Get(current.Txn); sidecar.Lock != nil {
+			current.EndLock(held.FileID, sidecar)
+			recordForcedRelease(current, held.FileID, sidecar, "an asset and its sidecars have one lock, and the server has lost a commit of this asset")
+		}
 		return nil
 	})
 }
@@ -96,7 +133,7 @@ func (m *linkMigration) linkSidecars(scope string, ownerKeys []filekey.Key) erro
 // transferSidecarLocks ends each of locks whose sidecar has an unmergeable owner. The lock continues as that of the
 // owner, with its id, unless the owner is locked already.
 func transferSidecarLocks(current *evaluation.Session, locks []*state.VersionedFile) error {
-	rules, _, err := current.OpenRules(nil)
+	rules, history, err := current.OpenRules(nil)
 	if err != nil {
 		return err
 	}
@@ -107,7 +144,7 @@ func transferSidecarLocks(current *evaluation.Session, locks []*state.VersionedF
 		}
 		scope, _ := current.Keys.Scope(held.Scope).Get(current.Reader)
 		branch, _ := current.Keys.Ref(refname.GetBranchRef(sidecar.Lock.Branch)).Get(current.Reader)
-		if branch.Tip.IsZero() {
+		if branch.Tip.IsZero() || errors.Is(history.EnsureObjects(branch.Tip), gitstore.ErrMissingObject) {
 			branch.Tip = current.GetTrunkTip(current.Reader, scope)
 		}
 		owner, err := lockcheck.CheckFile(rules, chain.LockQuery{Scope: held.Scope, Path: filekey.GetGroupPath(sidecar.Path), Tip: branch.Tip})
@@ -139,9 +176,14 @@ func transferLock(current *evaluation.Session, id state.FileID, sidecar state.Fi
 		current.Txn.LogLockChange(ownerID, &owner, api.LockActionGrant, migrationActor)
 	case owner.Lock.Holder != sidecar.Lock.Holder:
 		reason := "an asset and its sidecars have one lock, and " + owner.Lock.Holder + " holds " + explain.FormatName(owner.Path)
-		current.Keys.ForcedRelease(sidecar.Lock.ID).Put(current.Txn, state.ForcedRelease{Actor: migrationActor, Reason: reason})
-		current.AppendAudit(api.AuditEntry{
-			Action: evaluation.ActionForceRelease, Scope: id.Scope, Path: sidecar.Path, Subject: sidecar.Lock.Holder, Detail: reason,
-		})
+		recordForcedRelease(current, id, sidecar, reason)
 	}
+}
+
+// recordForcedRelease audits the end of the lock of sidecar, and tells its holder.
+func recordForcedRelease(current *evaluation.Session, id state.FileID, sidecar state.File, reason string) {
+	current.Keys.ForcedRelease(sidecar.Lock.ID).Put(current.Txn, state.ForcedRelease{Actor: migrationActor, Reason: reason})
+	current.AppendAudit(api.AuditEntry{
+		Action: evaluation.ActionForceRelease, Scope: id.Scope, Path: sidecar.Path, Subject: sidecar.Lock.Holder, Detail: reason,
+	})
 }
