@@ -48,6 +48,8 @@ type treeWrite struct {
 	newHead oid.ID
 	// finish, if set, runs before the write counts as finished.
 	finish func() error
+	// undoFinish, if set, follows a failure of finish. The files and the index are then rolled back too, so newHead must be zero.
+	undoFinish func() error
 }
 
 // addFile writes or removes file, and stages it.
@@ -72,10 +74,14 @@ func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) 
 	defer writeLock.Close()
 	directory := filepath.Join(repo.GitDirectory, snapshot.WriteDirectoryName)
 	installer := fileInstaller{repo: repo, source: worktree.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory}
-	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(installer.source.Root, 0o777)); err != nil {
+	installer.copiedPaths = write.sourcePaths
+	if err := installer.removeWriteDirectory(); err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer func() { _ = installer.removeWriteDirectory() }() // The next write repeats it.
+	if err := os.MkdirAll(installer.source.Root, 0o777); err != nil {
+		return err
+	}
 	files, err := prepareFiles(ctx, repo, write, installer.source)
 	if err := cmp.Or(err, injectFault(repo)); err != nil {
 		return err
@@ -127,14 +133,17 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 	if err := snapshot.StoreUnfinishedWrites(repo, append(unfinished, write.tree)); err != nil {
 		return err
 	}
-	if err = installer.installFiles(files); err == nil {
-		err = update.Commit(copyFlags(repo, update.Index, write.entries), write.tree)
-	}
-	if err != nil {
-		if rollbackError := installer.rollBack(); rollbackError != nil {
-			return fmt.Errorf("the working tree is partly updated (%s); repeat the command: %w", err.Error(), rollbackError)
+	rollBack := func(cause error) error {
+		if err := installer.rollBack(); err != nil {
+			return fmt.Errorf("the working tree is partly updated (%s); repeat the command: %w", cause.Error(), err)
 		}
-		return errors.Join(err, snapshot.StoreUnfinishedWrites(repo, unfinished))
+		return errors.Join(cause, snapshot.StoreUnfinishedWrites(repo, unfinished))
+	}
+	if err := installer.installFiles(files); err != nil {
+		return rollBack(err)
+	}
+	if err := update.Commit(copyFlags(repo, update.Index, write.entries), write.tree); err != nil {
+		return rollBack(err)
 	}
 	if err := injectFault(repo); err != nil {
 		return err
@@ -143,11 +152,43 @@ func installWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite
 		return err
 	}
 	if write.finish != nil {
-		if err := write.finish(); err != nil {
-			return err
+		err = write.finish()
+	}
+	if err != nil && write.undoFinish != nil {
+		if undoError := undoIndexWrite(context.WithoutCancel(ctx), repo, write, update.Index); undoError != nil {
+			return errors.Join(err, undoError)
 		}
+		return rollBack(err)
+	}
+	if err != nil {
+		return err
 	}
 	return snapshot.StoreUnfinishedWrites(repo, slices.DeleteFunc(unfinished, func(tree oid.ID) bool { return tree == write.tree }))
+}
+
+// undoIndexWrite runs write.undoFinish, and gives the paths of write the entries of oldIndex, which has no conflict.
+func undoIndexWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite, oldIndex *gitindex.Index) error {
+	if err := write.undoFinish(); err != nil {
+		return err
+	}
+	var entries []gitindex.Entry
+	for _, written := range write.entries {
+		entry, err := oldIndex.LookUp(written.Path, repo.Objects.ReadTree)
+		if err != nil {
+			return err
+		}
+		entry.Stat = gitindex.Stat{}
+		entries = append(entries, entry)
+	}
+	update, err := snapshot.BeginIndexUpdate(ctx, repo)
+	if err != nil {
+		return err
+	}
+	defer update.Release()
+	if update.Index, err = removeConflicts(repo, update.Index); err != nil {
+		return err
+	}
+	return update.Commit(entries, oid.Zero)
 }
 
 // removeConflicts returns index without its unmerged entries and its resolve-undo records.
@@ -197,9 +238,15 @@ func requireSameEntries(repo *gitrepo.Repository, write treeWrite, current *giti
 	return errors.New("another program changed the index, so no file was changed; repeat the command")
 }
 
-// runCheckoutHook runs post-checkout as Git does after it has moved HEAD from oldHead.
+// runCheckoutHook runs post-checkout as Git does after it has moved HEAD from oldHead. The update is complete, so a failure is only reported.
 func runCheckoutHook(ctx context.Context, repo *gitrepo.Repository, oldHead oid.ID) error {
-	return snapshot.RunHook(ctx, repo, "post-checkout", oldHead.String(), repo.Head.String(), "1")
+	const name = "post-checkout"
+	err := snapshot.RunHook(ctx, repo, name, oldHead.String(), repo.Head.String(), "1")
+	if err == nil || ctx.Err() != nil || repo.ReportHookFailure == nil {
+		return err
+	}
+	repo.ReportHookFailure(name, err)
+	return nil
 }
 
 // HasUnfinishedWrite reports whether a killed command may have left files of its write.

@@ -10,9 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
+	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
@@ -20,7 +21,9 @@ import (
 	"causal.example/causal/internal/cli/user/lfsfiles"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -49,7 +52,17 @@ func (s CloneSource) CloneAll(ctx context.Context, destination string) error {
 	if s.Branch != "" {
 		arguments = append(arguments, "--branch="+s.Branch)
 	}
-	return gittransfer.WithProgress(repo).Run(ctx, append(arguments, "--", s.URL, destination)...)
+	// Git accepts no marker file in destination. The name of this directory takes its place.
+	unfinishedDirectory := filepath.Join(destination, "."+historyMarkerName)
+	arguments = append(arguments, "--separate-git-dir="+unfinishedDirectory, "--", s.URL, destination)
+	if err := gittransfer.WithProgress(repo).Run(ctx, arguments...); err != nil {
+		return err
+	}
+	gitDirectory := filepath.Join(destination, ".git")
+	if err := os.Remove(gitDirectory); err != nil {
+		return err
+	}
+	return atomicfile.Rename(unfinishedDirectory, gitDirectory)
 }
 
 // CloneBranch downloads s.Branch and the default branch, and configures extraRefspec after the
@@ -98,10 +111,28 @@ func (s CloneSource) CloneBranch(ctx context.Context, destination, extraRefspec 
 // historyMarkerName is a file in the Git directory that exists while CloneBranch runs.
 const historyMarkerName = "causal-history.unfinished"
 
-// RemoveKilledClone empties destination if it has only what a killed CloneBranch left, and so no local branch.
+// removeKilledFullClone empties destination, which has entries, if those are only what a killed CloneAll left, without an index.
+func removeKilledFullClone(destination string, entries []fs.DirEntry) error {
+	unfinishedDirectory := filepath.Join(destination, "."+historyMarkerName)
+	isOther := func(entry fs.DirEntry) bool {
+		return entry.Name() != "."+historyMarkerName && (entry.Name() != ".git" || entry.IsDir())
+	}
+	if _, err := os.Stat(filepath.Join(unfinishedDirectory, "index")); worktree.MayExist(err) || slices.ContainsFunc(entries, isOther) {
+		return nil
+	}
+	if err := gitrepo.IgnoreAbsence(os.Remove(filepath.Join(destination, ".git"))); err != nil {
+		return err
+	}
+	return os.RemoveAll(unfinishedDirectory)
+}
+
+// RemoveKilledClone empties destination if it has only what a killed CloneAll or CloneBranch left, and so no local work.
 func RemoveKilledClone(ctx context.Context, destination string) error {
 	gitDirectory := filepath.Join(destination, ".git")
-	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	entries, _ := os.ReadDir(destination) // The caller reports a destination that it cannot list.
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "."+historyMarkerName }) {
+		return removeKilledFullClone(destination, entries)
+	}
 	_, statError := os.Stat(filepath.Join(gitDirectory, historyMarkerName))
 	if hasMarker := statError == nil; !hasMarker || len(entries) != 1 {
 		return nil
@@ -136,6 +167,12 @@ func fetchFirstBranches(ctx context.Context, repo *gitrepo.Repository) error {
 // SetSparseDirectories limits the working tree and the index to directories and
 // the files above them.
 func SetSparseDirectories(ctx context.Context, repo *gitrepo.Repository, directories []string) error {
+	// Git cannot combine a split index with a sparse one.
+	if repo.Config.IsTrue("core.splitindex") {
+		if err := repo.Git.WriteConfig(ctx, "core.splitIndex", "false"); err != nil {
+			return err
+		}
+	}
 	return repo.Git.WithInput(gitrepo.QuoteLines(directories...)).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
 }
 
@@ -179,30 +216,8 @@ func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 		return err
 	}
 	staged = slices.DeleteFunc(staged, trees.File.IsAbsent)
-	output, err := repo.Git.Read(ctx, "ls-files", "--others", "--cached", "-z")
-	if err != nil {
+	if err := checkLeftoverFiles(ctx, repo); err != nil {
 		return err
-	}
-	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
-		info, err := repo.GetWorktree().Lstat(path)
-		return !worktree.MayExist(err) || (err == nil && (!info.Mode().IsRegular() || info.Size() == 0))
-	})
-	contents, err := repo.HashFiles(ctx, paths)
-	if err != nil {
-		return err
-	}
-	var blockedPaths []string
-	for index, path := range paths {
-		committed, err := repo.Trees.LookUpFile(repo.Head, path)
-		if err != nil {
-			return err
-		}
-		if committed.Mode != 0 && committed.ID != contents[index] {
-			blockedPaths = append(blockedPaths, path)
-		}
-	}
-	if len(blockedPaths) > 0 {
-		return &BlockedError{Paths: blockedPaths}
 	}
 	// Git would delete the files that the user has staged meanwhile.
 	if err := gitrepo.IgnoreAbsence(os.Remove(filepath.Join(repo.GitDirectory, "index"))); err != nil {
@@ -233,7 +248,66 @@ func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 		return err
 	}
 	// libgit2 hashes a file that is as new as the index. It has no LFS filter, so it would list the file as edited.
-	return os.Chtimes(filepath.Join(repo.GitDirectory, "index"), time.Time{}, time.Now())
+	// Unlike a new mtime alone, a write of the index hides no edit that the hook has made.
+	update, err := snapshot.BeginIndexUpdate(ctx, repo)
+	if err != nil {
+		return err
+	}
+	defer update.Release()
+	return update.Commit(nil, oid.Zero)
+}
+
+// checkLeftoverFiles returns a *BlockedError for the files on disk that a checkout of HEAD would destroy. A killed checkout leaves empty files.
+func checkLeftoverFiles(ctx context.Context, repo *gitrepo.Repository) error {
+	output, err := repo.Git.Read(ctx, "ls-files", "--others", "--cached", "-z")
+	if err != nil {
+		return err
+	}
+	root, err := repo.Trees.GetRoot(repo.Head)
+	if err != nil {
+		return err
+	}
+	var replaced []trees.File
+	var collidingPaths []string
+	for _, path := range gitcli.SplitFields(output) {
+		path = strings.TrimSuffix(path, "/") // Git lists a nested repository as a directory.
+		info, err := repo.GetWorktree().Lstat(path)
+		if !worktree.MayExist(err) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		committed, err := findCollidingEntry(repo, root, path)
+		switch {
+		case err != nil:
+			return err
+		case committed.IsAbsent() || committed.Mode == object.ModeGitlink && (info.IsDir() || len(committed.Path) < len(path)):
+		case !committed.Mode.IsBlob() || info.IsDir() || filekey.FromPath(committed.Path) != filekey.FromPath(path):
+			collidingPaths = append(collidingPaths, path)
+		case info.Size() > 0:
+			replaced = append(replaced, trees.File{Path: path, Mode: committed.Mode, ID: committed.ID})
+		}
+	}
+	if len(collidingPaths) > 0 {
+		return &BlockedError{Paths: collidingPaths}
+	}
+	if len(replaced) == 0 {
+		return nil
+	}
+	return CheckReplacement(ctx, repo, replaced)
+}
+
+// findCollidingEntry returns the file or directory of the tree root at path, or else its file above path, in any spelling.
+func findCollidingEntry(repo *gitrepo.Repository, root oid.ID, path string) (trees.File, error) {
+	for current := path; current != ""; current = gitrepo.GetParent(current) {
+		file, err := repo.Trees.LookUpInTree(root, current)
+		if err != nil || !file.IsAbsent() {
+			return file, err
+		}
+	}
+	directories, err := repo.Trees.FindEntries(root, path)
+	return cmp.Or(directories...), err
 }
 
 // minLargeFileSize is the size from which a clone's first checkout copies an LFS file itself. Git, which writes

@@ -28,6 +28,8 @@ type fileInstaller struct {
 	backupDirectory string
 	backups         []backup
 	installed       snapshot.FileStates
+	// copiedPaths has the files that a copy of their own replaces. Their backups must return after a kill.
+	copiedPaths map[string]string
 	// linkCounts has the number of states with each metadata, which is above 1 for the hard links of one file.
 	linkCounts map[gitindex.Stat]int
 }
@@ -110,6 +112,11 @@ func (i *fileInstaller) moveToBackup(path string, expected fs.FileInfo) error {
 	}
 	if !moved.isSame(expected, info) {
 		return &BlockedError{Paths: []string{path}}
+	}
+	if i.copiedPaths[path] != "" {
+		if err := moved.recordReturn(); err != nil {
+			return err
+		}
 	}
 	if _, err = moveFile(i.repo.GetAbsolutePath(path), moved.location); err != nil {
 		return fmt.Errorf("cannot replace %q, which another program may have open: %w", path, err)
@@ -203,6 +210,7 @@ type inheritance struct {
 
 // rollBack keeps each file that was saved since installFiles began.
 func (i *fileInstaller) rollBack() (err error) {
+	_ = os.RemoveAll(i.source.Root) // After a failed write, the disk may have no room for a directory.
 	replacedCount := len(i.backups)
 	for path, written := range i.installed {
 		if moveError := i.moveToBackup(path, written); !errors.As(moveError, new(*BlockedError)) {
@@ -216,7 +224,7 @@ func (i *fileInstaller) rollBack() (err error) {
 			continue
 		}
 		if _, moveError := i.moveIntoWorkingTree(moved.location, moved.path, 0); moveError != nil && !i.repo.IsOnDisk(moved.path) {
-			err = errors.Join(err, moveError)
+			err = errors.Join(err, moveError, moved.recordReturn())
 		}
 	}
 	return err

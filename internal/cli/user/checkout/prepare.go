@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -171,9 +172,10 @@ func writeWithoutGit(
 		return err
 	}
 	created, err := output.Stat()
-	if err = errors.Join(err, store.WriteObject(ctx, pointer, output, progress), output.Close()); errors.Is(err, lfsstore.ErrCorruptObject) {
+	if err = errors.Join(err, store.WriteObject(ctx, pointer, output, progress), output.Close()); errors.Is(err, lfsstore.ErrCorruptObject) || errors.Is(err, fs.ErrNotExist) {
+		// Git LFS downloads it again. The write of another file with that object may have removed it already.
 		file.isWritten = false
-		return errors.Join(os.Remove(absolutePath), store.RemoveObject(pointer)) // Git LFS downloads it again.
+		return errors.Join(os.Remove(absolutePath), gitrepo.IgnoreAbsence(store.RemoveObject(pointer)))
 	} else if err != nil {
 		return err
 	}
@@ -217,9 +219,19 @@ func writeThroughGit(
 			return fmt.Errorf("git did not write %q: %w", file.Path, err)
 		}
 		pointer, isPointer := lfspointer.Parse(file.pointerFile)
-		if isPointer && !lfspointer.HasExtensions(file.pointerFile) && info.Size() != pointer.Size && !snapshot.IsPlaceholderIn(destination, file.File) {
+		if isPointer && !lfspointer.HasExtensions(file.pointerFile) && info.Size() != pointer.Size && !isPointerFile(destination, file.Path, info, pointer) {
 			return fmt.Errorf("git wrote %d bytes of %q; expected %d", info.Size(), file.Path, pointer.Size)
 		}
 	}
 	return nil
+}
+
+// isPointerFile reports whether the file at path in tree, which has info, spells pointer. Git may have converted its line ends.
+func isPointerFile(tree worktree.Worktree, path string, info fs.FileInfo, pointer lfspointer.Pointer) bool {
+	if info.Size() > lfspointer.MaxSize {
+		return false
+	}
+	content, _ := os.ReadFile(filepath.Join(tree.Root, filepath.FromSlash(path))) // A failure gives no pointer.
+	written, isPointer := lfspointer.Parse(content)
+	return isPointer && written == pointer
 }

@@ -74,7 +74,7 @@ func setWriteBits(ctx context.Context, repo *gitrepo.Repository, paths []string)
 		return nil
 	}
 	// Only a file's owner can change its mode. Another account of a shared clone replaces the file by its own copy.
-	inventory, err := snapshot.ReadInventory(ctx, repo, slices.Sorted(maps.Keys(foreign)), false)
+	inventory, err := snapshot.ReadInventory(ctx, repo, slices.Sorted(maps.Keys(foreign)), true)
 	if err == nil {
 		err = applyWrite(ctx, repo, treeWrite{files: inventory.ListWorkingFiles(), stored: inventory, sourcePaths: foreign, inheritsMode: true})
 	}

@@ -44,15 +44,8 @@ func checkReplacedFiles(ctx context.Context, repo *gitrepo.Repository, write tre
 
 // readKnownStates divides the working files that write replaces into those whose metadata proves that they are stored, and the others.
 func readKnownStates(repo *gitrepo.Repository, write treeWrite) (states snapshot.FileStates, unknownPaths []string, _ error) {
-	staged, err := snapshot.DiffIndex(repo, write.index)
-	if err != nil {
-		return nil, nil, err
-	}
-	isStaged := map[string]bool{}
-	for _, difference := range staged {
-		isStaged[difference.Staged.Path] = true
-	}
 	states = snapshot.FileStates{}
+	isIndexed := map[string]bool{}
 	for _, file := range write.files {
 		info, err := repo.GetWorktree().Lstat(file.Path)
 		switch {
@@ -60,13 +53,25 @@ func readKnownStates(repo *gitrepo.Repository, write treeWrite) (states snapshot
 		case err != nil:
 			return nil, nil, err
 		case info.IsDir():
-		case isUnchanged(write.stored.Snapshot[file.Path], info), !isStaged[file.Path] && hasIndexedContent(repo, write.index, file.Path, info):
+		case isUnchanged(write.stored.Snapshot[file.Path], info):
 			states[file.Path] = info
+		case hasIndexedContent(repo, write.index, file.Path, info):
+			states[file.Path], isIndexed[file.Path] = info, true
 		default:
 			unknownPaths = append(unknownPaths, file.Path)
 		}
 	}
-	return states, unknownPaths, nil
+	if len(isIndexed) == 0 {
+		return states, unknownPaths, nil
+	}
+	staged, err := snapshot.DiffIndex(repo, write.index)
+	for _, difference := range staged {
+		if path := difference.Staged.Path; isIndexed[path] {
+			delete(states, path)
+			unknownPaths = append(unknownPaths, path)
+		}
+	}
+	return states, unknownPaths, err
 }
 
 // hasIndexedContent reports whether info proves that the file at path has the version of index, without a read of the file.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -59,6 +60,7 @@ func StartMerge(ctx context.Context, repo *gitrepo.Repository, draft, theirs oid
 		return err
 	}
 	write.finish = func() error { return writeMergeState(context.WithoutCancel(ctx), repo, commit) }
+	write.undoFinish = func() error { return removeMergeState(repo) }
 	return applyWrite(ctx, repo, write)
 }
 
@@ -131,12 +133,23 @@ func writeMergeState(ctx context.Context, repo *gitrepo.Repository, draft *objec
 		files = [][2]string{{"MERGE_MSG", draft.Message}, {"MERGE_MODE", "no-ff"}, {"MERGE_HEAD", gitrepo.FormatIDLines(draft.Parents[1:])}}
 	}
 	for _, file := range files {
+		if err := injectFault(repo); err != nil {
+			return err
+		}
 		if err := atomicfile.WriteFile(filepath.Join(repo.GitDirectory, file[0]), []byte(file[1]), 0o666); err != nil {
 			return err
 		}
 	}
 	return errors.Join(repo.Git.Run(ctx, "update-ref", "ORIG_HEAD", repo.Head.String()),
 		recordMergeDraft(repo, draft.Tree, repo.GetMergeHead()))
+}
+
+// removeMergeState removes the files of writeMergeState that show an unfinished merge.
+func removeMergeState(repo *gitrepo.Repository) (err error) {
+	for _, name := range []string{"MERGE_HEAD", "MERGE_MODE", "MERGE_MSG", "SQUASH_MSG"} {
+		err = errors.Join(err, gitrepo.IgnoreAbsence(os.Remove(filepath.Join(repo.GitDirectory, name))))
+	}
+	return err
 }
 
 // CheckStartMerge returns a *BlockedError for the uncommitted changes that are in

@@ -78,6 +78,8 @@ type Repository struct {
 	PurgedLFS sync.Map
 	// ReportPlaceholder, if set, tells the user why the file at path has no content.
 	ReportPlaceholder func(path string, cause error)
+	// ReportHookFailure, if set, tells the user that the hook name has failed after a complete update.
+	ReportHookFailure func(name string, cause error)
 	// StartProgress, if set, shows how much of totalSize bytes was written to counter, until finish is called.
 	StartProgress func(label string, totalSize int64) (counter io.Writer, finish func())
 	// ListHeldPaths, if set, returns the paths of the working copy's locks, as far as the clone knows.

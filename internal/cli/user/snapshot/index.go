@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -115,6 +116,17 @@ func BeginIndexUpdate(ctx context.Context, repo *gitrepo.Repository) (*IndexUpda
 	}
 	// Commit zeroes the size of each racy entry that was not read. That would make Git hash a large file, and erase the evidence of a placeholder.
 	if _, err := compareEntries(ctx, repo, index, index.Entries, func(entry *gitindex.Entry) bool { return index.IsRacy(*entry) }, true); err != nil {
+		return nil, err
+	}
+	// A mode change gives a placeholder a new ctime, for which the first pass omits it.
+	mayBePlaceholder := func(entry *gitindex.Entry) bool {
+		if !index.IsRacy(*entry) || entry.Stat.Size > lfspointer.MaxSize {
+			return false
+		}
+		info, err := repo.GetWorktree().Lstat(entry.Path)
+		return err == nil && !isSavedSince(entry, info, nil) && !entry.Stat.Matches(gitindex.NewStat(info))
+	}
+	if _, err := compareEntries(ctx, repo, index, index.Entries, mayBePlaceholder, false); err != nil {
 		return nil, err
 	}
 	return lockIndex(ctx, repo, indexLockTimeout)

@@ -75,6 +75,9 @@ func OpenAs(ctx context.Context, directory string, given remote.Credentials, rep
 	clone := &Workspace{Repo: repo, Server: server, Store: localstate.NewStore(repo.CommonDirectory), Reporter: reporter}
 	repo.FetchBlobs = func(ids []oid.ID) error { return gittransfer.FetchBlobs(ctx, repo, ids) }
 	repo.StartProgress = reporter.StartTransfer
+	repo.ReportHookFailure = func(name string, cause error) {
+		notice.NotifyInfo(reporter, "The files were updated, but your "+name+" hook failed.", "  "+cause.Error())
+	}
 	repo.ReportPlaceholder = func(path string, cause error) {
 		reporter.Notify(notice.New(notice.KindInfo, path, explain.FormatName(path)+" is a placeholder. "+cause.Error()))
 	}

@@ -69,7 +69,11 @@ func Clone(ctx context.Context, options Options, reporter notice.Reporter) (clon
 	if err := checkout.RemoveKilledClone(ctx, destination); err != nil {
 		return clonesetup.SetupResult{}, err
 	}
-	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	entries, err := os.ReadDir(destination)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return clonesetup.SetupResult{}, advice.Refuse(refusal.CodeUsage, "Cannot list the destination "+explain.FormatName(destination)+".", "  "+err.Error(),
+			advice.NewRemedy("Name another one", advice.Run("git causal clone URL DESTINATION")))
+	}
 	if len(entries) > 0 && !isUnfinishedClone(ctx, destination, gitURL) {
 		return clonesetup.SetupResult{}, advice.Refuse(refusal.CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
 			advice.NewRemedy("Name another one", advice.Run("git causal clone URL DESTINATION")))
