@@ -2,9 +2,12 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/panics"
@@ -21,6 +24,9 @@ const (
 	// replyRecordCount is the number of records after which a reply takes no further page.
 	replyRecordCount = 50_000
 
+	// replyTimeout is the time after which a reply waits for no further page. Its reader keeps what it has, and asks again.
+	replyTimeout = time.Second
+
 	// minPrefetchedCommandCount is a backlog of many pages, so that building the last one twice costs little.
 	minPrefetchedCommandCount = 8 * pageAlignment
 
@@ -28,6 +34,8 @@ const (
 	// the change index is read instead.
 	maxPrefixScanLength = 50_000
 )
+
+var errReplyIsDue = errors.New("the reply has reached replyTimeout")
 
 type pageKey struct {
 	filter
@@ -74,12 +82,21 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, is
 
 // collectPages joins pages, so that a reader catches up in few round trips.
 func (f *Feed) collectPages(ctx context.Context, selection filter, position, current cursor) (changes Changes, err error) {
-	changes.Envelope = api.Changes{Records: []api.Record{}, HasMore: true}
+	changes.Envelope = api.Changes{Records: []api.Record{}, Cursor: position.String(), HasMore: true}
+	timeoutContext, cancel := context.WithTimeoutCause(ctx, replyTimeout, errReplyIsDue)
+	defer cancel()
 	for recordCount := 0; changes.Envelope.HasMore && recordCount < replyRecordCount; {
 		if position.epoch != current.epoch || recordCount == 0 && position.isAfter(current) {
 			position = cursor{}
 		}
-		found, err := f.readPage(ctx, pageKey{selection, position}, current, formElements)
+		pageContext := timeoutContext
+		if position == (cursor{}) {
+			pageContext = ctx // There is no cursor to return.
+		}
+		found, err := f.readPage(pageContext, pageKey{selection, position}, current, formElements)
+		if errors.Is(err, errReplyIsDue) {
+			break
+		}
 		if err != nil {
 			return Changes{}, err
 		}
@@ -105,11 +122,15 @@ func (f *Feed) checkFilter(selection filter) (current cursor, err error) {
 	return current, err
 }
 
-func (f *Feed) runInScanSlot(ctx context.Context, scan func() error) error {
-	if err := f.scanSlots.Acquire(ctx, 1); err != nil {
+func (f *Feed) runInScanSlot(ctx context.Context, start cursor, scan func() error) error {
+	sequence := start.sequence
+	if start == (cursor{}) {
+		sequence = math.MaxUint64 // The live locks are one page, after which their reader is current.
+	}
+	if err := f.scanSlots.acquireSlot(ctx, sequence); err != nil {
 		return err
 	}
-	defer f.scanSlots.Release(1)
+	defer f.scanSlots.releaseSlot()
 	return scan()
 }
 

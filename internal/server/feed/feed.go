@@ -24,8 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/storage/state"
@@ -37,7 +35,7 @@ var errClosed = api.Refusef(api.CodeUnavailable, "This replica is shutting down.
 type Feed struct {
 	database *state.Database
 	// scanSlots bounds the cores that catching up takes in a reconnect storm.
-	scanSlots *semaphore.Weighted
+	scanSlots scanQueue
 	pages     pageCache
 
 	changes changeLog
@@ -63,7 +61,7 @@ func New(database *state.Database, historyBytes int64) *Feed {
 func newFeed(database *state.Database, historyCapacity int, deliveryTimeout time.Duration) *Feed {
 	feed := &Feed{
 		database:   database,
-		scanSlots:  semaphore.NewWeighted(int64(max(1, budget.CountCores()/4))),
+		scanSlots:  scanQueue{freeSlotCount: max(1, budget.CountCores()/4)},
 		changes:    changeLog{ready: make(chan struct{}, 1)},
 		topics:     map[filter]*topic{},
 		pageGroups: map[pageKey]*pageGroup{},

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/filekey"
@@ -156,7 +155,7 @@ func TestReadersThatWaitForOnePageShareIt(t *testing.T) {
 	key := pageKey{filter{scopeID: scopeID{testRepository, api.DefaultScope}}, r.getStateCursor()}
 	r.setHolder(api.DefaultScope, "alice", makePaths("A", eventSize)...)
 	r.setHolder(api.DefaultScope, "alice", "Last")
-	r.scanSlots = semaphore.NewWeighted(readerCount)
+	r.scanSlots.freeSlotCount = readerCount
 	pages := make([]*page, readerCount)
 	var readers sync.WaitGroup
 	for index := range pages {

@@ -115,12 +115,12 @@ func (p *page) encodeElements() ([]byte, error) {
 }
 
 // encodeLargePage does in a scan slot what sending found would do anyway.
-func (f *Feed) encodeLargePage(ctx context.Context, found *page, form pageForm) error {
+func (f *Feed) encodeLargePage(ctx context.Context, start cursor, found *page, form pageForm) error {
 	isCompressed := &found.encodings[form].isCompressed
 	if len(found.files) < minPageSize || isCompressed.Load() {
 		return nil
 	}
-	return f.runInScanSlot(ctx, func() error {
+	return f.runInScanSlot(ctx, start, func() error {
 		messages, err := found.getMessages(form)
 		for _, message := range messages {
 			message.GetSegment()

@@ -32,7 +32,7 @@ func (f *Feed) readPage(ctx context.Context, key pageKey, minimum cursor, form p
 		group.newest = cached
 	}
 	if group.newest == nil || !group.newest.hasMore && minimum.isAfter(group.newest.end) {
-		err := f.runInScanSlot(ctx, func() error {
+		err := f.runInScanSlot(ctx, key.start, func() error {
 			return f.database.Read(func(view *state.View) error {
 				group.newest = buildPage(view, key.filter, key.start)
 				return nil
@@ -46,7 +46,7 @@ func (f *Feed) readPage(ctx context.Context, key pageKey, minimum cursor, form p
 			f.pages.addPage(key, group.newest)
 		}
 	}
-	return group.newest, f.encodeLargePage(ctx, group.newest, form)
+	return group.newest, f.encodeLargePage(ctx, key.start, group.newest, form)
 }
 
 func (f *Feed) joinPageGroup(key pageKey) *pageGroup {
