@@ -9,7 +9,7 @@ func TestRestoreFindsTheSidecarOfARetractedVersion(t *testing.T) {
 	alice.runCausal("submit", "-m", "Add the port")
 	alice.runCausal("lock", port)
 	alice.RunGit("rm", port+".meta")
-	alice.runCausal("submit", "-m", "Remove the sidecar, as a conflict with a delete does")
+	alice.runCausal("submit", "--overwrite-guids", "-m", "Remove the sidecar, as a conflict with a delete does")
 	revision := alice.GetRevision("HEAD")
 	alice.runCausal("retract", port)
 	alice.RunGit("switch", "main")

@@ -176,7 +176,7 @@ func TestCarryOfAMoveBesideACopyWithTheSameGUIDKeepsTheSetting(t *testing.T) {
 	alice.RunGit("switch", "-c", "props")
 	alice.moveWithSidecar(harbor, bay)
 	alice.Run("sh", "-c", "cp "+bay+" Maps/Copy.umap && cp "+bayMeta+" Maps/Copy.umap.meta")
-	alice.runCausal("submit", "-m", "Move and copy the harbor", "Maps")
+	alice.runCausal("submit", "--overwrite-guids", "-m", "Move and copy the harbor", "Maps")
 
 	bob.runCausal("lock", "--take", harbor)
 
@@ -286,7 +286,9 @@ func TestUnlockedSettingNeverLandsInTheSidecarOfAnotherAsset(t *testing.T) {
 func TestDroppedCarryOfAMoveLeavesItsSidecarAtOnePath(t *testing.T) {
 	const moved = "Maps/Moved.umap"
 	s, alice, bob := joinWithSettings(t)
-	alice.edit(harborMeta, seededNotes)
+	alice.runCausal("lock", "--sync", harborMeta)
+	alice.WriteFile(harborMeta, seededNotes)
+	alice.runCausal("submit", "--overwrite-guids", "-m", "Replace the sidecar by one without a GUID", harborMeta)
 	bob.RunGit("pull")
 	bob.RunGit("switch", "-c", "lighting")
 	bob.submitTextFile("first.txt")

@@ -12,7 +12,8 @@ import (
 // BuildCommand returns the command that repeats the submit once its changes are committed.
 func (o SubmitOptions) BuildCommand() advice.Script {
 	command := advice.Run("git causal submit").WithFlag("--keep-locks", o.KeepLocks).WithFlag("--overwrite", o.Overwrite).
-		WithFlag("--overwrite-unseen", o.OverwriteUnseen).WithFlag("--wait", o.Wait).WithFlag("--land", o.Land)
+		WithFlag("--overwrite-unseen", o.OverwriteUnseen).WithFlag("--overwrite-guids", o.OverwriteGUIDs).
+		WithFlag("--wait", o.Wait).WithFlag("--land", o.Land)
 	if o.Land {
 		return command.With("", o.Paths...)
 	}
@@ -37,6 +38,8 @@ type SubmitOptions struct {
 	Overwrite bool
 	// OverwriteUnseen lets an edit replace a version that was never on disk.
 	OverwriteUnseen bool
+	// OverwriteGUIDs lets an asset lose its GUID, or share it with another.
+	OverwriteGUIDs bool
 	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
 	// It chooses the unlanded edits in the user's commits that Paths select, or without Paths all of them.
 	Land bool

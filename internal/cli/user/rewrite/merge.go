@@ -84,7 +84,11 @@ func readMergeTree(ctx context.Context, git gitcli.Runner, messageOption string,
 // MergeCommits merges theirs into ours without changing the working tree.
 func MergeCommits(ctx context.Context, repo *gitrepo.Repository, ours, theirs oid.ID) (merge Merge, err error) {
 	merge.Ours, merge.Theirs = ours, theirs
-	if merge.Tree, merge.Stages, err = mergeTrees(ctx, repo, ours, theirs); err != nil {
+	sides, hiddenSidecars, err := hideUnrelatedSidecars(ctx, repo, ours, theirs)
+	if err != nil {
+		return merge, err
+	}
+	if merge.Tree, merge.Stages, err = mergeTrees(ctx, repo, sides[0], sides[1]); err != nil {
 		return merge, err
 	}
 	for _, record := range merge.Stages {
@@ -95,7 +99,10 @@ func MergeCommits(ctx context.Context, repo *gitrepo.Repository, ours, theirs oi
 	if merge.Base, err = repo.Ancestry.FindMergeBase(ours, theirs); err != nil {
 		return merge, err
 	}
-	err = removeDisplacedFiles(repo, &merge)
+	if err := removeDisplacedFiles(repo, &merge, sides); err != nil || len(hiddenSidecars) == 0 {
+		return merge, err
+	}
+	merge.Tree, err = repo.Trees.Edit(merge.Tree, hiddenSidecars)
 	return merge, err
 }
 
@@ -122,11 +129,11 @@ func PickCommit(ctx context.Context, repo *gitrepo.Repository, onto, commit oid.
 }
 
 // removeDisplacedFiles undoes Git's renaming of a file to "PATH~COMMIT" where it meets a
-// directory or a symbolic link, and reports the conflict at PATH instead.
-func removeDisplacedFiles(repo *gitrepo.Repository, merge *Merge) (err error) {
+// directory or a symbolic link, and reports the conflict at PATH instead. sides are the commits that Git has merged.
+func removeDisplacedFiles(repo *gitrepo.Repository, merge *Merge, sides [2]oid.ID) (err error) {
 	var displaced []trees.File
 	for index, path := range merge.Conflicts {
-		for _, side := range []oid.ID{merge.Ours, merge.Theirs} {
+		for _, side := range sides {
 			if original, isDisplaced := strings.CutSuffix(path, "~"+side.String()); isDisplaced {
 				merge.Conflicts[index], displaced = original, append(displaced, trees.File{Path: path})
 			}

@@ -143,7 +143,7 @@ func ListUncommittedMoves(ctx context.Context, repo *gitrepo.Repository) (Moves,
 }
 
 // ListMovesAmong returns the moves in changes, a result of ListChanges. It takes the change of an unmerged file
-// from the index. It finds none during a merge, whose changes are the other branch's.
+// from the index, and also pairs mergeable assets by their GUIDs. It finds none during a merge, whose changes are the other branch's.
 func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Change) (Moves, error) {
 	if len(changes) < 2 || !repo.GetMergeHead().IsZero() {
 		return nil, nil
@@ -172,7 +172,11 @@ func ListMovesAmong(ctx context.Context, repo *gitrepo.Repository, changes []Cha
 			differences[index].New.Path = file.Path
 		}
 	}
-	return detectMoves(ctx, repo, differences, pathsOnDisk)
+	detected, err := detectMoves(ctx, repo, differences, pathsOnDisk)
+	if err != nil {
+		return nil, err
+	}
+	return addGUIDMoves(detected, differences, localEvidence{ctx, repo, pathsOnDisk})
 }
 
 // isRemovedSinceConflict reports whether the user has deleted working, or replaced it with a redirector.

@@ -41,6 +41,7 @@ your commits, as by a squash.`,
 	command.Flags().BoolVar(&options.Land, "land", false, "also publish files that you took and left unedited")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit")
 	command.Flags().BoolVar(&options.OverwriteUnseen, "overwrite-unseen", false, "let an edit replace a version that you never had")
+	command.Flags().BoolVar(&options.OverwriteGUIDs, "overwrite-guids", false, "let an asset lose its GUID, or share it with another")
 	command.Flags().BoolVar(&options.Wait, "wait", false, "wait for the commit statuses that a rule requires")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")
 	return command

@@ -96,7 +96,10 @@ func (s *submitter) refuseUnsafePush(ctx context.Context, plan submitPlan, optio
 	if err := guard.RefuseUnpushedSubmodules(ctx, s.repo, submitted.Commit, options); err != nil {
 		return err
 	}
-	return submission.RefuseUncommittedReplacements(ctx, s.repo, submitted.Local, options)
+	if err := submission.RefuseUncommittedReplacements(ctx, s.repo, submitted.Local, options); err != nil {
+		return err
+	}
+	return guard.RefuseIdentityChanges(ctx, s.repo, submitted.Commit, options)
 }
 
 // registerBranchForSubmit is RegisterBranch, except that it returns only the name of a branch that it cannot register.
