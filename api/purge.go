@@ -26,6 +26,8 @@ type PurgeTarget struct {
 	Size int64  `json:"size"`
 	// WasPurged reports that an earlier request has purged the object.
 	WasPurged bool `json:"was_purged,omitempty"`
+	// IsUnknown reports an id that a restored or recovered cluster has never had. Its tombstone refuses a later upload.
+	IsUnknown bool `json:"is_unknown,omitempty"`
 	// Uses has the first of UseCount uses, beginning with those that forbid a purge.
 	Uses     []ObjectUse `json:"uses"`
 	UseCount int         `json:"use_count"`

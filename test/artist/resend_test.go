@@ -140,10 +140,10 @@ func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
 
 	refusal := carol.expectRefusal(exitLocalEdits, "submit")
 	testcluster.RequireContainsAll(t, refusal, "restored to an earlier state", "Rewrite the notes", "alice, bob")
-	carolOutput := carol.runCure(refusal)
+	carolOutput := carol.endWait(carol.runCure(refusal))
 	require.Contains(t, carolOutput, "Commits of alice, bob that are still missing from main: 3")
 	carol.expectFile(harbor, "harbor v0")
-	bobOutput := bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase"))
+	bobOutput := bob.endWait(bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase")))
 	studio.expectPushed("main", docks, "docks v0")
 	alice.RunGit("fetch")
 	alice.RunGit("rebase")
@@ -241,7 +241,7 @@ func TestResendKeepsALostMergeWithoutOtherUsersCommits(t *testing.T) {
 	alice.RunGit("push")
 	restore()
 
-	alice.submitUnpushedWork(alice.runCausal("resend"))
+	alice.submitUnpushedWork(alice.endWait(alice.runCausal("resend")))
 	studio.expectPushed("main", notes, "alice\n")
 	studio.expectPushed("main", "Maps/readme.txt", "changed in the merge\n")
 	studio.expectPushed("main", docks, "docks v0")

@@ -279,7 +279,7 @@ func TestResendPublishesNoPartOfABranchWhoseSquashIsBackFirst(t *testing.T) {
 	restore()
 	bob.runCausal("resend")
 
-	require.Contains(t, alice.runCausal("resend"), "unpushed work on props")
+	require.Contains(t, alice.endWait(alice.runCausal("resend")), "unpushed work on props")
 
 	require.NotContains(t, alice.RunGit("ls-remote"), "props")
 	require.Equal(t, tip, alice.GetRevision("props"))
@@ -339,7 +339,7 @@ func TestResendJudgesARecordOfAnEarlierReleaseByAncestry(t *testing.T) {
 	}
 	restore()
 
-	require.Contains(t, bob.runCausal("resend"), "unpushed work on main")
+	require.Contains(t, bob.endWait(bob.runCausal("resend")), "unpushed work on main")
 	alice.runCausal("resend")
 
 	require.Equal(t, aliceTip, s.getTip("main"))

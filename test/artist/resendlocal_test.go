@@ -9,14 +9,12 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-// submitUnpushedWork locks paths, and runs the command with which output, that of resend, advises a submit.
+// submitUnpushedWork runs the command with which output, that of resend, advises a submit. That command must lock paths.
 func (a artist) submitUnpushedWork(output string, paths ...string) {
 	a.t.Helper()
 	require.Contains(a.t, output, "unpushed work")
-	for _, path := range paths {
-		a.runCausal("lock", path)
-	}
 	_, advice, _ := strings.Cut(output, "unpushed work")
+	testcluster.RequireContainsAll(a.t, listCures(advice)[0], paths...)
 	a.runCure(advice)
 }
 
@@ -111,7 +109,7 @@ func TestResendTakesAnotherUsersLostLandingOffTheLocalBranch(t *testing.T) {
 	alice.edit(harbor, "harbor v1")
 	restore()
 
-	alice.submitUnpushedWork(alice.runCausal("resend"), harbor)
+	alice.submitUnpushedWork(alice.endWait(alice.runCausal("resend")), harbor)
 
 	s.expectPushed("main", harbor, "harbor v1")
 	s.expectPushed("main", crate, "crate v0")

@@ -63,6 +63,8 @@ func printUses(command *cobra.Command, targets []api.PurgeTarget) error {
 		}
 		if target.WasPurged {
 			addRow("already purged", "-", "-")
+		} else if target.IsUnknown {
+			addRow("unknown", "-", "-")
 		} else if target.UseCount == 0 {
 			addRow("at no tip", "-", "-")
 		}
@@ -82,6 +84,11 @@ func printUses(command *cobra.Command, targets []api.PurgeTarget) error {
 
 func printPurgeResult(command *cobra.Command, report api.PurgeReport) {
 	command.PrintErrf("LFS objects purged: %d.\n", len(report.Objects))
+	for _, target := range report.Objects {
+		if target.IsUnknown {
+			command.PrintErrf("warning: this restored cluster has never had LFS object %s, and now refuses its upload. Check that id.\n", target.OID)
+		}
+	}
 	for _, replica := range report.PendingReplicas {
 		command.PrintErrf("warning: replica %s may still have its copies (%s). It deletes them by itself; repeat the command to check.\n", replica.Name, replica.Error)
 	}

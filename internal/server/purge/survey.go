@@ -32,9 +32,12 @@ type survey struct {
 	intentVersions []uint64
 	// indexes maps an element of ids to its index.
 	indexes map[blobstore.ID]int
+	// isRestored reports that the cluster may have lost an object with its purge, and that a clone may send it again.
+	isRestored bool
 }
 
-// surveyObjects searches the current state. It refuses an id that neither the state nor a store has, as a typing error.
+// surveyObjects searches the current state. Unless the cluster was restored, it refuses an id that neither the state
+// nor a store has, as a typing error.
 func (s *Service) surveyObjects(ctx context.Context, request evaluation.Request, ids []blobstore.ID) (survey, error) {
 	found, isStale, err := evaluation.Query(ctx, s.Evaluator, request, func(current *evaluation.Session) (survey, error) {
 		if _, err := evaluation.CheckRole(current.View, request, state.RoleAdmin); err != nil {
@@ -74,7 +77,9 @@ func (s *Service) findUnrecorded(ctx context.Context, repository string, found s
 	for index, size := range sizes {
 		target := &found.targets[found.indexes[unrecorded[index]]]
 		// A concurrent purge may have written the tombstone since readRecords.
-		if target.WasPurged = size == lfssync.PurgedSize; size < 0 && target.UseCount == 0 && !target.WasPurged {
+		target.WasPurged = size == lfssync.PurgedSize
+		target.IsUnknown = size < 0 && target.UseCount == 0 && !target.WasPurged
+		if target.IsUnknown && !found.isRestored {
 			return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s. Nothing was purged.", repository, target.OID)
 		}
 		target.Size = max(size, 0)
@@ -84,7 +89,7 @@ func (s *Service) findUnrecorded(ctx context.Context, repository string, found s
 
 func readRecords(current *evaluation.Session, ids []blobstore.ID) survey {
 	keys, view := current.Keys, current.View
-	found := survey{ids: ids, indexes: make(map[blobstore.ID]int, len(ids))}
+	found := survey{ids: ids, indexes: make(map[blobstore.ID]int, len(ids)), isRestored: view.GetEpoch() > 1}
 	for index, id := range ids {
 		target := api.PurgeTarget{OID: id.String(), Size: unknownSize, Uses: []api.ObjectUse{}}
 		if record, exists := keys.LFSObject(id).Get(view); exists {

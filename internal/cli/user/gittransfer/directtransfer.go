@@ -137,6 +137,7 @@ func submitDirectly(ctx context.Context, repo *gitrepo.Repository, request PushR
 		fastForward := request
 		fastForward.Ref = api.BranchRefPrefix + strings.TrimPrefix(request.Ref, api.SubmitRefPrefix)
 		result, err = pushDirectly(ctx, repo, fastForward, request.KnownTip, bases)
+		result.OldTip = request.KnownTip
 		if err != nil || result.Reason == "" || result.getCode().GetHTTPStatus() == http.StatusServiceUnavailable {
 			return result, err
 		}

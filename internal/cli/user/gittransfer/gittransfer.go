@@ -128,6 +128,8 @@ type PushResult struct {
 	Reason string
 	// Messages are the lines that the server printed.
 	Messages []string
+	// OldTip is set if a submit was sent as a plain push, whose reply does not name the tip that it replaced.
+	OldTip oid.ID
 }
 
 // getCode returns the code with which the server starts Reason.

@@ -23,6 +23,8 @@ type PushRecord struct {
 	Version  int         `json:"version"`
 	Updates  []RefUpdate `json:"updates"`
 	Retracts []Retract   `json:"retracts"`
+	// RevivedLockIDs are the locks that this clone had released, and that a restore has brought back.
+	RevivedLockIDs []string `json:"revived_lock_ids,omitempty"`
 }
 
 // RefUpdate is the push of one ref.

@@ -66,7 +66,9 @@ func (r *Reconciler) Reconcile(ctx context.Context) (Contact, error) {
 	if err := connection.RequireCurrent(isStale, err); err != nil {
 		return Contact{Locks: locks}, RecordOffline(r.store, err)
 	}
-	r.reportUnknownLocks(locks, ledger)
+	if err := r.reportUnknownLocks(locks, ledger); err != nil {
+		return Contact{}, err
+	}
 	// ended has the releases that were sent, and those that a deleted working copy will never send.
 	lost, ended := ledger.Held, ledger.Releasing
 	maps.DeleteFunc(ended, func(_ string, queued localstate.QueuedRelease) bool {

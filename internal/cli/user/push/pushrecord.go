@@ -62,6 +62,9 @@ func (p *Pusher) recordAcceptedPush(request gittransfer.PushRequest, result gitt
 	privatePrefix := api.SubmitRefPrefix + api.FormatPrivateBranchPrefix(p.server.Credentials.GetAccountName(), p.server.Remote.WorkingCopy.ID)
 	if !report.IsProvisional() && !strings.HasPrefix(request.Ref, privatePrefix) {
 		accepted := remote.AcceptedRef{Source: request.Commit.String(), Ref: request.Ref, OldTip: request.ReplacedTip}
+		if branch, isSubmit := strings.CutPrefix(request.Ref, api.SubmitRefPrefix); isSubmit && !result.OldTip.IsZero() {
+			accepted.Ref, accepted.OldTip = api.BranchRefPrefix+branch, result.OldTip
+		}
 		update, err := resolveAcceptedRef(p.repo, accepted)
 		if ReportRecordFailure(p.reporter, err); err == nil {
 			recordUpdates(p.store, p.reporter, report, update)

@@ -14,13 +14,14 @@ import (
 func NewCommand(a *invocation.Invocation) *cobra.Command {
 	var options Options
 	command := &cobra.Command{
-		Use:   "resend [--all | --discard]",
+		Use:   "resend [--all | --no-wait | --discard]",
 		Short: "Repeat your pushes that the server has lost",
 		Long: `Repeat your pushes that are missing after a restore from a backup or a provisional
 push. Each is repeated with its original commits, and only if its branch is where
-that push found it. Otherwise nothing is published, and your commits become unpushed
-work on the local branch. Lost forced pushes, deletions, tags and retracts are listed
-with their commands.
+that push found it. A push that follows another user's waits: repeat the command after
+their resend. Otherwise nothing is published, and your commits become unpushed work on
+the local branch. Lost forced pushes, deletions, tags and retracts are listed with
+their commands.
 
 The original commits stay in this clone, under refs/causal/archived/.`,
 		Args: cobra.NoArgs,
@@ -36,7 +37,9 @@ The original commits stay in this clone, under refs/causal/archived/.`,
 		BoolVar(&options.IncludesOthers, "all", false, "treat other users' missing commits in this clone as yours")
 	command.Flags().
 		BoolVar(&options.Discards, "discard", false, "send nothing, and remove the missing commits from your branches")
-	command.MarkFlagsMutuallyExclusive("all", "discard")
+	command.Flags().
+		BoolVar(&options.SkipsWait, "no-wait", false, "make the pushes that wait for another user unpushed work")
+	command.MarkFlagsMutuallyExclusive("all", "no-wait", "discard")
 	return command
 }
 

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/cli/user/checkout"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/history"
+	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/mergeplan"
 	"causal.example/causal/internal/cli/user/refusal"
@@ -35,11 +36,28 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 	if err != nil {
 		return err
 	}
+	isMerged, err := r.findMergedCommits(ctx, work)
+	if err != nil {
+		return err
+	}
 	isKept := func(commit history.CommitSummary) bool {
-		return !r.options.Discards && (work.IsOwn[commit.ID] || r.options.IncludesOthers)
+		return !r.options.Discards && (work.IsOwn[commit.ID] || isMerged[commit.ID] || r.options.IncludesOthers)
 	}
 	kept := slices.DeleteFunc(slices.Clone(work.Commits), func(commit history.CommitSummary) bool { return !isKept(commit) })
 	omitted := slices.DeleteFunc(slices.Clone(work.Commits), isKept)
+	if r.waitsForOthers(work) {
+		for _, follower := range followers[work.Branch] {
+			oldTip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+			if err == nil && !tip.IsZero() {
+				_, err = r.planOmission(ctx, follower, oldTip, tip, omitted)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		r.describeWait(work, omitted)
+		return nil
+	}
 	hasKeptWork := len(kept) > 0 || (!work.LostTip.IsZero() && !r.options.Discards)
 	if hasKeptWork && len(followers[work.Branch]) == 0 {
 		if err := gitrepo.WriteRefs(ctx, r.repo.Git, map[string]oid.ID{api.BranchRefPrefix + work.Branch: work.Commit}); err != nil {
@@ -84,6 +102,40 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 	return err
 }
 
+// findMergedCommits returns the commits that another branch of the server has, and that a merge of the user's has brought into
+// a push of work whose old tip is not recorded. That push may have landed them, so its merge must stay.
+func (r *resender) findMergedCommits(ctx context.Context, work lostwork.MissingWork) (map[oid.ID]bool, error) {
+	record, err := r.store.ReadPushRecord()
+	if err != nil {
+		return nil, err
+	}
+	lacksOldTip := slices.ContainsFunc(record.Updates, func(update localstate.RefUpdate) bool {
+		return update.IsLost && update.GetBranch() == work.Branch && !update.HasOldTip
+	})
+	if !lacksOldTip && work.Kind != history.KeptProvisional {
+		return nil, nil
+	}
+	unpushed, err := history.ListUnpushed(ctx, r.repo, work.Commit)
+	if err != nil {
+		return nil, err
+	}
+	parents := map[oid.ID][]oid.ID{}
+	var queue []oid.ID
+	for _, commit := range work.Commits {
+		parents[commit.ID] = commit.Parents
+		if work.IsOwn[commit.ID] && len(commit.Parents) > 1 {
+			queue = append(queue, commit.Parents[1:]...)
+		}
+	}
+	isMerged := map[oid.ID]bool{}
+	for ; len(queue) > 0; queue = queue[1:] {
+		if commit := queue[0]; !isMerged[commit] && !slices.Contains(unpushed, commit) {
+			isMerged[commit], queue = true, append(queue, parents[commit]...)
+		}
+	}
+	return isMerged, nil
+}
+
 // describeKeptWork tells the user how to publish the commits of work that were not sent. carrier is the local branch that has them, or "".
 func (r *resender) describeKeptWork(ctx context.Context, work lostwork.MissingWork, carrier, archivedRef string, hasOmitted bool) error {
 	if _, hasManualStep := r.manualTips[work.Branch]; hasManualStep {
@@ -109,14 +161,37 @@ func (r *resender) describeKeptWork(ctx context.Context, work lostwork.MissingWo
 		return err
 	}
 	absentPaths, err := r.listAbsentContents(ctx, tip)
-	if err != nil || len(absentPaths) == 0 {
-		r.addRemaining(summary, advice.NewRemedy("Check them, then submit them", command, advice.Run("git causal submit")))
+	if err != nil {
 		return err
 	}
 	base, err := history.FindForkPoint(ctx, r.repo, tip)
-	r.addRemaining(summary, advice.NewRemedy("Submit only their result, as one commit",
-		command, advice.Run("git reset --soft", base.Abbreviate()), advice.Run("git causal submit -m", "Restore lost work")))
+	if err != nil {
+		return err
+	}
+	commands, err := r.appendLockCommand(ctx, []advice.Script{command}, work.Branch, base, tip)
+	if len(absentPaths) == 0 {
+		r.addRemaining(summary, advice.NewRemedy("Check them, then submit them", append(commands, advice.Run("git causal submit"))...))
+		return err
+	}
+	commands = append(commands, advice.Run("git reset --soft", base.Abbreviate()), advice.Run("git causal submit -m", "Restore lost work"))
+	r.addRemaining(summary, advice.NewRemedy("Submit only their result, as one commit", commands...))
 	return err
+}
+
+// appendLockCommand adds to commands the lock of the free files that a submit of tip, which forks at base, to branchName needs.
+func (r *resender) appendLockCommand(ctx context.Context, commands []advice.Script, branchName string, base, tip oid.ID) ([]advice.Script, error) {
+	paths, err := history.ListPathsChangedByUnpushed(ctx, r.repo, tip)
+	if err != nil {
+		return commands, err
+	}
+	if r.serverTips[branchName].IsZero() {
+		branchName = api.DefaultBranch // The server answers for no branch that it lacks.
+	}
+	paths, err = r.listFreePaths(ctx, api.Branch{Name: branchName}, base, paths)
+	if err != nil || len(paths) == 0 {
+		return commands, nil //nolint:nilerr // The refusal of the submit then names the locks.
+	}
+	return append(commands, advice.Run("git causal lock", sliceutil.MapSlice(paths, r.repo.GetRelativePath)...)), nil
 }
 
 // buildCherryPick returns the command that copies the user's commits in work, oldest first.
@@ -128,26 +203,30 @@ func buildCherryPick(work lostwork.MissingWork) advice.Script {
 	return advice.Run("git cherry-pick", revisions...)
 }
 
+// planOmission plans a copy of oldTip, that of follower, on tip that lacks omitted. It refuses if a kept commit builds on one of those.
+func (r *resender) planOmission(ctx context.Context, follower string, oldTip, tip oid.ID, omitted []history.CommitSummary) (rewrite.Rewriting, error) {
+	rewriting, err := rewrite.PlanOmission(ctx, r.repo, oldTip, tip, sliceutil.MapSlice(omitted, func(commit history.CommitSummary) oid.ID { return commit.ID }))
+	if err != nil || len(rewriting.IsOmitted) == 0 || r.options.Discards {
+		return rewriting, err
+	}
+	paths, err := rewrite.ListDependentPaths(r.repo, rewriting)
+	if err != nil || len(paths) == 0 {
+		return rewriting, err
+	}
+	return rewriting, advice.Refuse(refusal.CodeMergeConflict,
+		fmt.Sprintf("Your commits on %s build on changes of %s to %s, which the server has lost too. The branch is unchanged.",
+			explain.FormatName(follower), lostwork.FormatAuthors(omitted), refusal.SummarizePaths(paths)),
+		advice.NewRemedy("Repeat the command after their resend, or treat their commits as yours", advice.Run("git causal resend --all")),
+		advice.NewRemedy("Or leave the missing commits in this clone only", advice.Run("git causal resend --discard")))
+}
+
 // omitFromFollower replaces oldTip, that of follower, by a copy on tip that lacks omitted. It does nothing if oldTip has none of those.
 func (r *resender) omitFromFollower(
 	ctx context.Context, work lostwork.MissingWork, follower string, oldTip, tip oid.ID, omitted []history.CommitSummary,
 ) error {
-	rewriting, err := rewrite.PlanOmission(ctx, r.repo, oldTip, tip, sliceutil.MapSlice(omitted, func(commit history.CommitSummary) oid.ID { return commit.ID }))
+	rewriting, err := r.planOmission(ctx, follower, oldTip, tip, omitted)
 	if err != nil || len(rewriting.IsOmitted) == 0 {
 		return err
-	}
-	var paths []string
-	if !r.options.Discards {
-		if paths, err = rewrite.ListDependentPaths(r.repo, rewriting); err != nil {
-			return err
-		}
-	}
-	if len(paths) > 0 {
-		return advice.Refuse(refusal.CodeMergeConflict,
-			fmt.Sprintf("Your commits on %s build on changes of %s to %s, which the server has lost too. The branch is unchanged.",
-				explain.FormatName(follower), lostwork.FormatAuthors(omitted), refusal.SummarizePaths(paths)),
-			advice.NewRemedy("Repeat the command after their resend, or treat their commits as yours", advice.Run("git causal resend --all")),
-			advice.NewRemedy("Or leave the missing commits in this clone only", advice.Run("git causal resend --discard")))
 	}
 	// A branch that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
 	branch, _, _ := r.server.GetBranch(ctx, work.Branch)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
@@ -64,6 +65,8 @@ type Options struct {
 	IncludesOthers bool
 	// Discards sends nothing, and only removes the missing commits from the local branches.
 	Discards bool
+	// SkipsWait makes a push unpushed work although another user's resend or unlock could make it repeatable.
+	SkipsWait bool
 }
 
 // Result is the result of Resend.
@@ -90,6 +93,12 @@ type resender struct {
 	serverTips map[string]oid.ID
 	// obstacles has, by branch, why its last push was not repeated, if that is not another tip.
 	obstacles map[string]string
+	// isWaiting has the branches whose obstacle another user can remove.
+	isWaiting map[string]bool
+	// isForeign has the missing commits that are not the user's.
+	isForeign map[oid.ID]bool
+	// purgedUpdates has, by branch, the last push that was refused for a purged version. The next one includes it.
+	purgedUpdates map[string]localstate.RefUpdate
 	// manualTips has, by branch, the tip that a listed command pushes.
 	manualTips map[string]oid.ID
 }
@@ -106,6 +115,7 @@ func (s *sender) Resend(ctx context.Context, options Options) (Result, error) {
 	r := &resender{
 		sender: s, options: options, result: Result{Repeated: []RepeatedPush{}, Remaining: []string{}},
 		serverTips: map[string]oid.ID{}, obstacles: map[string]string{}, manualTips: map[string]oid.ID{},
+		isWaiting: map[string]bool{}, isForeign: map[oid.ID]bool{}, purgedUpdates: map[string]localstate.RefUpdate{},
 	}
 	s.server.HasCheckedMissingWork = true
 	err := r.run(ctx)
@@ -182,12 +192,16 @@ func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingW
 	if err := lfsfiles.FetchTrackedBranches(ctx, r.repo); err != nil {
 		return err
 	}
+	if err := r.releaseRevivedLocks(ctx, record.RevivedLockIDs, missing); err != nil {
+		return err
+	}
 	tips := make([]resend.MissingTip, len(missing))
 	for index, work := range missing {
 		tips[index] = resend.MissingTip{Branch: work.Branch, Commit: work.Commit, IsProvisional: work.Kind == history.KeptProvisional}
 		for _, commit := range work.Commits {
 			if !work.IsOwn[commit.ID] {
 				tips[index].ForeignCommits = append(tips[index].ForeignCommits, commit.ID)
+				r.isForeign[commit.ID] = true
 			}
 		}
 	}
@@ -198,9 +212,17 @@ func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingW
 		if err != nil {
 			return err
 		}
+		if purged, isPurged := r.purgedUpdates[branch]; isPurged && update.HasOldTip && update.OldTip == purged.NewTip {
+			update.OldTip, update.Options = tip, slices.Concat(purged.Options, update.Options)
+			delete(r.obstacles, branch)
+		}
 		action, mayBeRemoved := resend.PlanRepetition(update, tip, tips, r.options.IncludesOthers, graph)
 		if mayBeRemoved {
-			r.obstacles[branch] = "the branch has also had a tip without it, so a forced push may have removed it"
+			r.setObstacle(branch, "the branch has also had a tip without it, so a forced push may have removed it", false)
+		} else if action == resend.ActionKeepLocal && resend.AwaitsEarlierPush(update, tip, graph) {
+			if err := r.noteEarlierPush(ctx, update); err != nil {
+				return err
+			}
 		}
 		if graph.Err != nil {
 			return graph.Err
@@ -214,26 +236,37 @@ func (r *resender) repeatPushes(ctx context.Context, missing []lostwork.MissingW
 	return nil
 }
 
-// repeatPush moves the branch of update from oldTip to update.NewTip. A refusal that a repetition would not cure goes to r.obstacles.
+// repeatPush moves the branch of update from oldTip to update.NewTip. A refusal that an immediate repetition would not cure goes to r.obstacles.
 func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) error {
 	branch := update.GetBranch()
-	absentPaths, err := r.listAbsentContents(ctx, update.NewTip)
-	if err != nil || len(absentPaths) > 0 {
-		r.obstacles[branch] = "neither this clone nor the server has a version of " + refusal.SummarizePaths(absentPaths)
+	hasForeignCommits, err := r.hasForeignCommits(ctx, update.NewTip)
+	if err != nil {
 		return err
 	}
-	switch err := r.pushUnderLocks(ctx, update, oldTip); api.GetCode(err) {
+	absentPaths, err := r.listAbsentContents(ctx, update.NewTip)
+	if err != nil || len(absentPaths) > 0 {
+		r.setObstacle(branch, "neither this clone nor the server has a version of "+refusal.SummarizePaths(absentPaths), hasForeignCommits)
+		return err
+	}
+	err = r.pushUnderLocks(ctx, update, oldTip)
+	switch code := api.GetCode(err); code {
 	case api.CodeRefMoved:
 		delete(r.serverTips, branch)
+	case api.CodePurged:
+		r.purgedUpdates[branch] = update
+		r.setObstacle(branch, "an admin has purged a version that it has", false)
 	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
 		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden,
 		api.CodeStatusPending, api.CodeStatusFailed:
-		r.obstacles[branch] = "the server refuses it now"
+		cause, _, _ := strings.Cut(err.Error(), "\n")
+		r.setObstacle(branch, "the server refuses it now: "+strings.TrimSuffix(cause, "."), hasForeignCommits || isTemporaryRefusal(code))
 	default:
 		if err != nil {
 			return err
 		}
 		r.serverTips[branch] = update.NewTip
+		delete(r.obstacles, branch)
+		delete(r.isWaiting, branch)
 		r.result.Repeated = append(r.result.Repeated, RepeatedPush{Branch: branch, Revision: update.NewTip.String()})
 	}
 	return nil
@@ -269,6 +302,10 @@ func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpda
 		branch, _, err = r.server.GetBranch(ctx, update.GetBranch())
 	}
 	if err == nil && branch.Scope != "" {
+		var changedPaths []string
+		if changedPaths, err = history.ListPathsChangedByUnpushed(ctx, r.repo, update.NewTip); err != nil {
+			return err
+		}
 		var carryCommit oid.ID
 		if carryCommit, err = r.repeatCarry(ctx, branch.Scope, update.NewTip); err != nil {
 			return err
@@ -279,7 +316,7 @@ func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpda
 			}()
 		}
 		var locks []api.Lock
-		locks, err = r.lockChangedFiles(ctx, branch, cmp.Or(carryCommit, base), update.NewTip)
+		locks, err = r.lockFreeFiles(ctx, branch, cmp.Or(carryCommit, base), changedPaths)
 		defer func() { err = cmp.Or(err, r.reconciler.ReleaseOwnLocks(context.WithoutCancel(ctx), locks)) }()
 	}
 	if err == nil {
@@ -348,24 +385,25 @@ func restoreBranch(
 	return branch, nil, err
 }
 
-// lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
+// listFreePaths returns the unmergeable files among paths that branch can lock at base.
 // It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
-func (s *sender) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
-	changedPaths, err := history.ListPathsChangedByUnpushed(ctx, s.repo, commit)
-	if err != nil {
-		return nil, err
-	}
-	request := api.LockRequest{Branch: branch.Name, BaseRevision: connection.FormatID(base), SkipMergeable: true}
-	statuses, _, err := filestate.CheckFiles(ctx, s.server, s.reporter, branch, request.BaseRevision, changedPaths)
-	if err != nil {
-		return nil, err
-	}
-	var freePaths []string
+func (s *sender) listFreePaths(ctx context.Context, branch api.Branch, base oid.ID, paths []string) (freePaths []string, _ error) {
+	statuses, _, err := filestate.CheckFiles(ctx, s.server, s.reporter, branch, connection.FormatID(base), paths)
 	for _, status := range statuses {
 		if !status.IsMergeable && status.Lock == nil && !status.IsBranchBehind && !status.IsBaseBehind {
 			freePaths = append(freePaths, status.Path)
 		}
 	}
+	return freePaths, err
+}
+
+// lockFreeFiles locks the result of listFreePaths.
+func (s *sender) lockFreeFiles(ctx context.Context, branch api.Branch, base oid.ID, paths []string) ([]api.Lock, error) {
+	freePaths, err := s.listFreePaths(ctx, branch, base, paths)
+	if err != nil {
+		return nil, err
+	}
+	request := api.LockRequest{Branch: branch.Name, BaseRevision: connection.FormatID(base), SkipMergeable: true}
 	var locks []api.Lock
 	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
 		granted, err := lockledger.SendLockRequest(ctx, s.server, s.store, request)

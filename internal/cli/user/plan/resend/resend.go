@@ -108,6 +108,16 @@ func Decide(update localstate.RefUpdate, serverTip oid.ID, hasOnlyOwnCommits boo
 	}
 }
 
+// AwaitsEarlierPush reports whether only other lost pushes separate serverTip, which may be zero, from the tip that update replaced.
+func AwaitsEarlierPush(update localstate.RefUpdate, serverTip oid.ID, history History) bool {
+	oldTip := update.OldTip
+	if !update.HasOldTip {
+		oldTip = update.NewTip
+	}
+	isBehind := serverTip != oldTip && (serverTip.IsZero() || isAncestor(history, serverTip, oldTip))
+	return isBehind && isAncestor(history, oldTip, update.NewTip)
+}
+
 // ManualStep is what the user must do about the lost forced updates, deletions and tags of one ref.
 type ManualStep int
 
