@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/gitindex"
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
@@ -84,6 +85,10 @@ func applyWrite(ctx context.Context, repo *gitrepo.Repository, write treeWrite) 
 	}
 	files, err := prepareFiles(ctx, repo, write, installer.source)
 	if err := cmp.Or(err, injectFault(repo)); err != nil {
+		return err
+	}
+	// A file that a power loss truncates after its move would count as the user's edit.
+	if err := atomicfile.SyncTree(installer.source.Root); err != nil {
 		return err
 	}
 	if installer.states, err = checkReplacedFiles(ctx, repo, write); err != nil {

@@ -223,16 +223,11 @@ func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 	if err := gitrepo.IgnoreAbsence(os.Remove(filepath.Join(repo.GitDirectory, "index"))); err != nil {
 		return err
 	}
-	// Unlike "git checkout", this fails if it cannot write a file.
-	arguments := []string{"read-tree", "-u", "--no-recurse-submodules", "--reset"}
-	if repo.Progress != nil {
-		arguments = append(arguments, "-v")
-	}
 	if len(largeFiles.files) > 0 {
 		err = applyWrite(ctx, repo, largeFiles)
 	}
 	if err == nil {
-		err = gittransfer.WithProgress(repo).Run(ctx, append(arguments, repo.Head.String())...)
+		err = writeHeadThroughGit(ctx, repo)
 	}
 	var entries []gitindex.Entry
 	for _, file := range staged {
@@ -255,6 +250,24 @@ func FillWorkingTree(ctx context.Context, repo *gitrepo.Repository) error {
 	}
 	defer update.Release()
 	return update.Commit(nil, oid.Zero)
+}
+
+// writeHeadThroughGit checks out HEAD. The index gets its name only once the files are synced, so a clone that a power
+// loss interrupts counts as unfinished.
+func writeHeadThroughGit(ctx context.Context, repo *gitrepo.Repository) error {
+	newIndexPath := filepath.Join(repo.GitDirectory, "causal-clone.index")
+	// Unlike "git checkout", this fails if it cannot write a file.
+	arguments := []string{"read-tree", "-u", "--no-recurse-submodules", "--reset", "--index-output=" + newIndexPath}
+	if repo.Progress != nil {
+		arguments = append(arguments, "-v")
+	}
+	if err := gittransfer.WithProgress(repo).Run(ctx, append(arguments, repo.Head.String())...); err != nil {
+		return err
+	}
+	if err := atomicfile.SyncTree(repo.Root); err != nil {
+		return err
+	}
+	return atomicfile.Rename(newIndexPath, filepath.Join(repo.GitDirectory, "index"))
 }
 
 // checkLeftoverFiles returns a *BlockedError for the files on disk that a checkout of HEAD would destroy. A killed checkout leaves empty files.

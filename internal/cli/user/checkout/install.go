@@ -318,7 +318,7 @@ func renameWithoutReplacing(source, destination string) error {
 	})
 }
 
-// copyFile copies a regular file with its modification time, a symbolic link or an empty directory.
+// copyFile copies and syncs a regular file with its modification time, a symbolic link or an empty directory.
 // The file is created with creationMode, or with the mode of source if that is zero.
 func copyFile(source, destination string, creationMode fs.FileMode) error {
 	if target, err := os.Readlink(source); err == nil {
@@ -341,5 +341,5 @@ func copyFile(source, destination string, creationMode fs.FileMode) error {
 		return err
 	}
 	_, err = io.Copy(output, input)
-	return errors.Join(err, output.Close(), os.Chtimes(destination, time.Time{}, info.ModTime()))
+	return errors.Join(err, output.Sync(), output.Close(), os.Chtimes(destination, time.Time{}, info.ModTime()))
 }

@@ -232,6 +232,9 @@ func (l *Lock) Commit(index *Index, isVerified func(Entry) bool) error {
 		_ = l.output.Chmod(existing.Mode().Perm())
 	}
 	checksum, err := written.encode(l.output)
+	if err == nil {
+		err = l.output.Sync()
+	}
 	if err != nil {
 		_ = l.output.Truncate(0) // On a full disk, the caller needs these blocks for its rollback.
 	}

@@ -255,8 +255,10 @@ const LongPathsKey = "core.longpaths"
 
 // NewRunner returns a runner for the working tree at directory that can access all of its paths.
 // Like a push, the server and package objectdb, it ignores replacement refs.
+// It syncs refs, loose objects and the index, which by default a power loss can leave empty.
 func NewRunner(directory string) gitcli.Runner {
-	return gitcli.Runner{Directory: directory}.WithSetting(LongPathsKey, "true").WithSetting("core.useReplaceRefs", "false")
+	git := gitcli.Runner{Directory: directory}.WithSetting(LongPathsKey, "true").WithSetting("core.useReplaceRefs", "false")
+	return git.WithSetting("core.fsync", "all")
 }
 
 // GetWorktree returns the directories that package worktree needs.

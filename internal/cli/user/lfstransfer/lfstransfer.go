@@ -14,6 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/lfspointer"
@@ -163,7 +164,10 @@ func (t Transfers) downloadOffered(ctx context.Context, requests []Request) (off
 	for index, request := range offered {
 		downloads.Go(func() error { return t.downloadObject(ctx, request, actions[index], counter) })
 	}
-	return len(offered), refusal, downloads.Wait()
+	err = downloads.Wait()
+	// The clean filter of Git LFS, and so "git status", fails on an object that a power loss has truncated.
+	paths := sliceutil.MapSlice(offered, func(request Request) string { return t.Store.GetPath(request.Pointer) })
+	return len(offered), refusal, cmp.Or(err, atomicfile.SyncFiles(paths))
 }
 
 func (t Transfers) downloadObject(ctx context.Context, request Request, action client.Action, counter io.Writer) error {
