@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/filekey"
 )
 
 // RefuseViolation renders one violation of the chain rule. link is the API form
@@ -103,6 +104,11 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 				FormatName(violation.OtherPath), name),
 			DescribeLink(link),
 			advice.NewRemedy("Retract that edit first", advice.Run("git causal retract", violation.Path)))
+	case chain.CauseBuiltUpon:
+		return refuse(api.CodeConflict, nil,
+			fmt.Sprintf("%s and its sidecars have a later edit, which builds on the one to retract.", FormatName(filekey.GetGroupPath(violation.Path))),
+			DescribeLink(link),
+			advice.NewRemedy("Retract that edit first", BuildRetractCommand(RetractCommand{Revision: link.Revision, Paths: []string{violation.Path}})))
 	default:
 		return refuseBranchViolation(violation)
 	}
@@ -231,8 +237,10 @@ func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 		return refuse(api.CodeConflict,
 			fmt.Sprintf("This repository has no branch %s yet, and it must come first.", api.DefaultBranch),
 			advice.NewRemedy("Push your work there", advice.Run("git push origin", violation.Branch+":"+api.DefaultBranch)))
-	default:
+	case chain.CauseInvalidScope:
 		return refuse(api.CodeInvalid, fmt.Sprintf("Branch %s cannot join scope %q: %s", violation.Branch, violation.Scope, violation.Detail))
+	default:
+		return refuse(api.CodeConflict, fmt.Sprintf("The chain rule refuses %s with cause %s.", FormatName(violation.Path), violation.Cause))
 	}
 }
 

@@ -36,6 +36,8 @@ type step struct {
 	isMerge     bool
 	// mergesUnrelated is set if a parent has StandingUnrelated. Its files are first created by this step.
 	mergesUnrelated bool
+	// uncheckedParents are the parents of a new merge that have StandingUnchecked.
+	uncheckedParents []oid.ID
 	// appliesRule is false for an update whose tip needs no check against chains.
 	appliesRule bool
 	// spansUpdate is set if parents[0] is the old tip and commit is the new tip.
@@ -268,6 +270,9 @@ func (e *Evaluation) checkFile(step *step, change fileChange) error {
 		return err
 	}
 	if step.appliesRule && !isSkipped {
+		if err := e.requireDroppedVersion(step, fileChain, change); err != nil {
+			return err
+		}
 		file, err := e.classifyChange(step, fileChain, change)
 		if err != nil {
 			return err

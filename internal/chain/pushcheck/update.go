@@ -146,11 +146,9 @@ func (u update) checkCommits(commits []oid.ID, tipStep *step) error {
 		if len(current.parents) == 0 {
 			current.parents = []oid.ID{oid.Zero}
 		}
-		merged, err := u.listStandings(current.parents[1:])
-		if err != nil {
+		if err := u.describeParents(current); err != nil {
 			return err
 		}
-		current.mergesUnrelated = slices.Contains(merged, chain.StandingUnrelated)
 		// A new tip whose first parent is the old tip checks all that tipStep would.
 		current.spansUpdate = id == tipStep.commit && current.parents[0] == tipStep.parents[0]
 		if err := u.applyTrailers(current, commit.CarriedRevisions); err != nil {
@@ -161,6 +159,24 @@ func (u update) checkCommits(commits []oid.ID, tipStep *step) error {
 		}
 	}
 	return u.checkStep(tipStep)
+}
+
+// describeParents sets mergesUnrelated and uncheckedParents of current, which is a new commit.
+func (u update) describeParents(current *step) error {
+	if !current.isMerge {
+		return nil
+	}
+	standings, err := u.listStandings(current.parents)
+	if err != nil {
+		return err
+	}
+	current.mergesUnrelated = slices.Contains(standings[1:], chain.StandingUnrelated)
+	for index, standing := range standings {
+		if standing == chain.StandingUnchecked {
+			current.uncheckedParents = append(current.uncheckedParents, current.parents[index])
+		}
+	}
+	return nil
 }
 
 // addMemberships records incoming in the scope, and the new tip as checked.

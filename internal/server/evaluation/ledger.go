@@ -35,7 +35,7 @@ type StagedLink struct {
 // An evaluation yields its core after each recordsPerBulkStep files.
 const recordsPerBulkStep = 1024
 
-// Ledger implements chain.Ledger. It adds nothing to the read set.
+// Ledger implements chain.Ledger. Only GetRecord adds to the read set. A file's record guards its links.
 type Ledger struct {
 	*Session
 	// BaseTips replaces the tips of branches, by ref name, in the check of a provisional push.
@@ -175,6 +175,9 @@ func (l Ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	}
 	if l.recordReadCount++; l.recordReadCount%recordsPerBulkStep == 0 {
 		budget.Yield(l.Context)
+	}
+	if l.Txn != nil && l.ReadSetExemption == "" {
+		l.RequireGroup(l.GetFileID(file))
 	}
 	stored, exists := l.GetFileID(file).Record().Get(l.Reader)
 	record := chain.Record{

@@ -15,7 +15,7 @@ import (
 
 // EndLock writes the release of a file that is held. Every release goes through it.
 func (s *Session) EndLock(id state.FileID, held state.File) {
-	id.Record().Put(s.Txn, held.BuildReleaseMarker())
+	s.WriteRecord(id, held.BuildReleaseMarker())
 	id.LastRelease(held.Lock.Holder).Put(s.Txn, s.NewLastRelease())
 	s.Txn.LogLockChange(id, &held, api.LockActionRelease, s.Request.Caller.Name)
 }

@@ -21,6 +21,8 @@ type Session struct {
 	// Txn is nil in a query.
 	Txn  *state.Txn
 	Role state.Role
+	// ReadSetExemption is empty if each file record that the chain rule reads is in the read set.
+	ReadSetExemption ReadSetExemption
 	// RecordsOutcome stores the reply of a request with an id even if it writes nothing.
 	// Its read set must then cover the reply.
 	RecordsOutcome bool

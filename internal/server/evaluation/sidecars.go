@@ -12,21 +12,25 @@ func GetOwnerID(id state.FileID) (owner state.FileID, isSidecar bool) {
 }
 
 // WriteRecord stores the record of a file whose head or holder has changed.
-func (s *Session) WriteRecord(id state.FileID, file state.File) {
-	id.Record().Put(s.Txn, file)
-	if owner, isSidecar := GetOwnerID(id); isSidecar {
-		owner.SidecarChange().Put(s.Txn, state.Marker{})
-	}
-}
+func (s *Session) WriteRecord(id state.FileID, file state.File) { id.WriteRecord(s.Txn, file) }
 
 // FindLockRecord returns the file whose record has, or would get, the lock of id. For a sidecar without a lock of its
-// own that is its owner, if the owner has a record. It adds nothing to the read set.
+// own that is its owner, if the owner has a record. In a write, it adds to the read set what decides that.
 func (s *Session) FindLockRecord(id state.FileID) (state.FileID, state.File) {
 	file, _ := id.Record().Get(s.Reader)
-	if ownerID, isSidecar := GetOwnerID(id); isSidecar && file.Lock == nil {
-		if owner, exists := ownerID.Record().Get(s.Reader); exists {
-			return ownerID, owner
+	ownerID, isSidecar := GetOwnerID(id)
+	if !isSidecar {
+		return id, file
+	}
+	owner, hasOwner := ownerID.Record().Get(s.Reader)
+	if s.Txn != nil {
+		id.Record().Require(s.Txn)
+		if !hasOwner { // A record is never deleted.
+			ownerID.Record().Require(s.Txn)
 		}
+	}
+	if hasOwner && file.Lock == nil {
+		return ownerID, owner
 	}
 	return id, file
 }

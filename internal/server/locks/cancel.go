@@ -41,6 +41,10 @@ func (s *Service) CancelLockRequests(
 		for _, path := range paths {
 			id := state.FileID{Repository: request.Repository, Scope: body.Scope, Key: filekey.FromPath(path)}
 			id.LastRelease(user).Put(current.Txn, release)
+			// A request for a sidecar takes the lock of its owner, unless that is mergeable.
+			if owner, isSidecar := evaluation.GetOwnerID(id); isSidecar {
+				owner.LastRelease(user).Put(current.Txn, release)
+			}
 		}
 		return nil
 	})

@@ -119,6 +119,7 @@ func evaluateLock(
 	}
 	checks := newLockChecks(paths)
 	reply, err = evaluation.RunUpdateOnce(request, body, runUpdate, func(current *evaluation.Session) (api.LockList, error) {
+		current.ReadSetExemption = evaluation.ExemptLock
 		branch, err := selectLockBranch(current, body)
 		if err != nil {
 			return api.LockList{}, err

@@ -162,7 +162,8 @@ func joinQueues(current *evaluation.Session, files []state.FileID, now time.Time
 // or a new one if they neither hold nor wait for one of files.
 func selectTicket(current *evaluation.Session, files []state.FileID, now time.Time) uint64 {
 	var ownTicket uint64
-	lastTicket, isComplete := current.View.GetSequence(), true
+	var unqueued []state.FileID
+	lastTicket := current.View.GetSequence()
 	for _, id := range files {
 		waiters := listLiveWaiters(current, id, now)
 		if len(waiters) > 0 {
@@ -170,15 +171,18 @@ func selectTicket(current *evaluation.Session, files []state.FileID, now time.Ti
 		}
 		if index := slices.IndexFunc(waiters, matchCaller(current)); index >= 0 {
 			ownTicket = max(ownTicket, waiters[index].Ticket)
-		} else if isComplete {
-			file, _ := id.Record().Get(current.Reader)
-			isComplete = file.Lock != nil && file.Lock.Holder == current.Request.Caller.Name
+		} else {
+			unqueued = append(unqueued, id)
 		}
 	}
-	if isComplete && ownTicket != 0 {
-		return ownTicket
+	isNotHeld := func(id state.FileID) bool {
+		file, _ := id.Record().Get(current.Txn)
+		return file.Lock == nil || file.Lock.Holder != current.Request.Caller.Name
 	}
-	return lastTicket + 1
+	if ownTicket == 0 || slices.ContainsFunc(unqueued, isNotHeld) {
+		return lastTicket + 1
+	}
+	return ownTicket
 }
 
 // shortenLease changes the lease of a poll whose client is gone, unless a later poll has renewed it.
@@ -231,9 +235,25 @@ func getQueueStanding(current *evaluation.Session, files []state.FileID) api.Que
 		if reply.Lock == nil {
 			reply.Lock = file.RenderLock(id.Scope)
 		}
+		if reply.Lock == nil {
+			reply.Lock = findForeignSidecarLock(current, id)
+		}
 	}
 	reply.IsTurn = reply.Lock == nil && reply.WaitersAhead == 0
 	return reply
+}
+
+// findForeignSidecarLock returns another user's lock of a sidecar of id, which prevents the grant of id, or nil.
+func findForeignSidecarLock(current *evaluation.Session, id state.FileID) *api.Lock {
+	if id.SidecarChange().GetVersion(current.Reader) == 0 {
+		return nil
+	}
+	for _, id.Key = range filekey.ListGroupKeys(id.Key)[1:] {
+		if file, _ := id.Record().Get(current.Reader); file.Lock != nil && file.Lock.Holder != current.Request.Caller.Name {
+			return file.RenderLock(id.Scope)
+		}
+	}
+	return nil
 }
 
 // fileWatchers wakes polls when the lock or the queue of one of their files changes.

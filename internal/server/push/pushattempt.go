@@ -154,6 +154,7 @@ func RefuseMovedRef(refName string) error {
 
 // PlanBranches applies the chain rule to the commands that name branches.
 func (p *Attempt) PlanBranches(objects *evaluation.History, rules chain.Rules, commands []gitproto.Command) (*chain.Plan, error) {
+	objects.ReadSetExemption = evaluation.ExemptPush
 	if err := objects.EnsureObjects(ListNewTips(commands)...); err != nil {
 		return nil, RefuseMissingObject(err)
 	}

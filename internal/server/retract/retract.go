@@ -88,9 +88,13 @@ func (s *Service) RetractUnlanded(
 	defer pauser.Resume()
 	return evaluation.UpdateOnce(ctx, s.Evaluator, request.OmitIDIf(body.DryRun), state.RoleWrite, body, func(current *evaluation.Session) (api.RetractReport, error) {
 		run := retractor{Session: current, reason: body.Reason, isDryRun: body.DryRun, pauser: pauser}
+		current.ReadSetExemption = evaluation.ExemptRetractCandidates
 		updates, violations, err := run.evaluateUnlanded(body, candidates)
 		if err != nil {
 			return api.RetractReport{}, err
+		}
+		for _, update := range updates {
+			current.RequireGroup(current.GetFileID(update.File))
 		}
 		// A conflict repeats the evaluation, which must then be short enough to precede the next one.
 		candidates = listAffectedFiles(updates, violations, candidates)

@@ -163,7 +163,7 @@ func (s *Service) isWithdrawable(current *evaluation.Session, id state.FileID, l
 		return false
 	}
 	version := id.Record().GetVersion(current.View)
-	if version <= current.Keys.LastListing(user).GetVersion(current.View) || version <= id.LastReport(user).GetVersion(current.View) {
+	if version <= current.Keys.LastListing(user).GetVersion(current.View) || version < id.LastReport(user).GetVersion(current.View) {
 		return false
 	}
 	isAbandoned := func(grant *Grant) bool { return version > grant.ListedSequence && grant.hasLock(lock.ID) }

@@ -119,24 +119,38 @@ func (s *Service) withdrawGrants(grants []*Grant) error {
 // It returns state.ErrAbandoned if it releases none. It writes no state.LastRelease, so that a
 // repetition of the request that is in flight does not count as late.
 func (g *Grant) WithdrawLocks(txn *state.Txn) error {
-	keys, user := state.RepositoryKeys(g.Owner.Repository), g.Owner.User
 	for _, lock := range g.Locks {
 		held := txn.GetView().FindLock(g.Owner.Repository, lock.ID)
 		if held == nil {
 			continue
 		}
-		reportVersion := max(keys.LastListing(user).GetVersion(txn), held.LastReport(user).GetVersion(txn))
-		if reportVersion > g.ReadSequence || held.Version <= g.ListedSequence || held.LinkCount != lock.LinkCount {
+		if g.isReported(txn, held) || isUsed(txn, held, lock) {
 			return state.ErrAbandoned
 		}
-		held.Record().Put(txn, held.BuildReleaseMarker())
+		held.WriteRecord(txn, held.BuildReleaseMarker())
 		txn.LogLockChange(held.FileID, &held.File, api.LockActionRelease, "")
 	}
 	if !txn.HasWrites() {
 		return state.ErrAbandoned
 	}
 	if g.RequestID != "" {
-		txn.PutOutcome(state.NewRequestKey(user, g.RequestID), state.Outcome{IsWithdrawn: true})
+		txn.PutOutcome(state.NewRequestKey(g.Owner.User, g.RequestID), state.Outcome{IsWithdrawn: true})
 	}
 	return nil
+}
+
+// isReported reports whether a reply other than that of g may have shown held to its holder.
+func (g *Grant) isReported(txn *state.Txn, held *state.VersionedFile) bool {
+	listingVersion := state.RepositoryKeys(g.Owner.Repository).LastListing(g.Owner.User).GetVersion(txn)
+	if listingVersion > g.ReadSequence || held.Version <= g.ListedSequence {
+		return true
+	}
+	// Files share their LastReport, and the grant itself writes it for those that the user held already.
+	reportVersion := held.LastReport(g.Owner.User).GetVersion(txn)
+	return reportVersion > g.ReadSequence && reportVersion != held.Version
+}
+
+// isUsed reports whether an asset or one of its sidecars has changed since the grant of lock.
+func isUsed(txn *state.Txn, held *state.VersionedFile, lock ProposedLock) bool {
+	return held.LinkCount != lock.LinkCount || held.SidecarChange().GetVersion(txn) > held.Version
 }

@@ -68,6 +68,8 @@ type Replica struct {
 	logMutex sync.Mutex
 	// BeforePropose runs once, before the next command is applied.
 	BeforePropose atomic.Pointer[func()]
+	// BeforeBarrier runs once, before the next read barrier ends.
+	BeforeBarrier atomic.Pointer[func()]
 	// AfterPropose runs once, between applying the next command and returning its result.
 	AfterPropose atomic.Pointer[func()]
 }
@@ -122,6 +124,9 @@ func (r *Replica) GetStatus() consensus.Status {
 func (r *Replica) ReadBarrier(context.Context) error {
 	if r.IsCutOff.Load() {
 		return consensus.ErrNoQuorum
+	}
+	if hook := r.BeforeBarrier.Swap(nil); hook != nil {
+		(*hook)()
 	}
 	return nil
 }
