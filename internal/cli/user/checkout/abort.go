@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -185,6 +186,10 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, invento
 		}
 		conflict, isUnmerged := unmerged[path]
 		if isUnmerged && (edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || snapshot.HasWorkingMarkers(repo, path)) {
+			continue
+		}
+		// The directory of a submodule is no working file, and its absence is no delete.
+		if isUnmerged && edit.working.IsAbsent() && (conflict.Ours.Mode == object.ModeGitlink || conflict.Theirs.Mode == object.ModeGitlink) {
 			continue
 		}
 		isConflict := isUnmerged || strings.Contains(resolved, "\t"+path+"\x00")

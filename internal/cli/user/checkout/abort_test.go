@@ -41,6 +41,7 @@ func TestAbortRestoresTheStateFromBeforeTheOperation(t *testing.T) {
 	diverged := newDivergedClone(t)
 	for _, commands := range []string{
 		"rebase other", "rebase --apply other", "switch --detach; rebase other", "merge other", "cherry-pick ..other",
+		"rebase --rebase-merges --exec false other~", "switch --detach; cherry-pick ..other",
 		"rebase --autostash other", "rebase --apply --autostash other", "merge --autostash other", "config rerere.enabled true; cherry-pick other",
 	} {
 		t.Run(commands, func(t *testing.T) {
@@ -67,6 +68,38 @@ func TestAbortRestoresTheStateFromBeforeTheOperation(t *testing.T) {
 
 			require.Equal(t, expected, c.readGitState())
 		})
+	}
+}
+
+func TestDetachedHeadMovesAfterAnInterruptOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	c, target := newCloneBeforeCommit(t, "asset", "text\n")
+	c.runGit("switch", "--detach")
+	update, err := prepareHeadUpdate(t.Context(), c.openRepository(), target)
+	require.NoError(t, err)
+	require.NoError(t, update.requests.Close())
+
+	require.NoError(t, update.commit(t.Context()))
+
+	require.Equal(t, target, c.resolveCommit("HEAD"))
+}
+
+func TestAbortOfASubmoduleConflictStashesNothing(t *testing.T) {
+	t.Parallel()
+	for _, operation := range []string{"merge other", "rebase --onto other main~"} {
+		c := newDivergedClone(t)
+		for _, branch := range []string{"other", "main"} {
+			c.runGit("switch", branch)
+			c.runGit("update-index", "--add", "--cacheinfo", "160000,"+c.runGit("rev-parse", "HEAD")+",plugin")
+			c.runGit("commit", "--message=plugin")
+		}
+		c.runGit("reset", "--hard")
+		expected := c.readGitState()
+		c.stopOperation(operation)
+
+		require.Zero(t, c.abortOperation(), operation)
+
+		require.Equal(t, expected, c.readGitState(), operation)
 	}
 }
 

@@ -68,7 +68,11 @@ func (u *headUpdate) commit(ctx context.Context) error {
 	if !u.sendRequest("commit\n", "commit: ok\n") {
 		// A terminal's interrupt has ended the process, but the files are already installed.
 		u.close()
-		err := repo.Git.Run(ctx, "update-ref", "-m", u.subject, "refs/heads/"+repo.Branch, u.target.String(), repo.Head.String())
+		ref := "refs/heads/" + repo.Branch
+		if repo.Branch == "" {
+			ref = "HEAD"
+		}
+		err := repo.Git.Run(ctx, "update-ref", "-m", u.subject, ref, u.target.String(), repo.Head.String())
 		if err != nil {
 			return err
 		}
