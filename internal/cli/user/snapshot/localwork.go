@@ -3,6 +3,8 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"maps"
 	"slices"
 	"time"
@@ -43,16 +45,37 @@ func ListStashes(ctx context.Context, repo *gitrepo.Repository) ([]Stash, error)
 		}
 		stashes = append(stashes, stash)
 	}
-	for _, name := range []string{"rebase-merge/autostash", "rebase-apply/autostash", gitrepo.AutostashRefName} {
-		if id := repo.ReadPseudoRef(name); !id.IsZero() {
-			stashes = append(stashes, Stash{})
-			err = readStash(repo, id, &stashes[len(stashes)-1])
-		}
-		if err != nil {
+	autostashes, err := listAutostashes(repo)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range autostashes {
+		var stash Stash
+		if err := readStash(repo, id, &stash); err != nil {
 			return nil, err
 		}
+		stashes = append(stashes, stash)
 	}
 	return stashes, nil
+}
+
+// listAutostashes reads that of a rebase from its file, which is no ref in any format.
+func listAutostashes(repo *gitrepo.Repository) (ids []oid.ID, _ error) {
+	for _, directory := range []string{"rebase-merge", "rebase-apply"} {
+		content, err := os.ReadFile(filepath.Join(repo.GitDirectory, directory, "autostash"))
+		if gitrepo.IgnoreAbsence(err) != nil {
+			return nil, err
+		}
+		parsed, err := oid.ParseAll(string(content))
+		if err != nil {
+			return nil, fmt.Errorf("read %s/autostash: %w", directory, err)
+		}
+		ids = append(ids, parsed...)
+	}
+	if id := repo.ReadPseudoRef(gitrepo.AutostashRefName); !id.IsZero() {
+		ids = append(ids, id)
+	}
+	return ids, nil
 }
 
 // readStash sets Parent and Changes. The commit has the working tree, and its
