@@ -255,7 +255,7 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 		return err
 	}
 	var replaced []trees.File
-	for _, entry := range cone.ListEntriesOutside(index) {
+	for _, entry := range append(cone.ListEntriesOutside(index), listRevealedEntries(repo, index, cone)...) {
 		if !IsCheckedOut(&entry) {
 			continue
 		}
@@ -278,31 +278,70 @@ func addSavesOutsideCone(ctx context.Context, repo *gitrepo.Repository, index *g
 	return err
 }
 
+// listRevealedEntries returns the entries inside cone that the previous index omitted, and that Git has not checked out since.
+// A sparse checkout with patterns has the cone of a full one, and a cone may have become wider after a save.
+func listRevealedEntries(repo *gitrepo.Repository, index *gitindex.Index, cone pathspec.Cone) (revealed []gitindex.Entry) {
+	var unrecorded []gitindex.Entry
+	for position := range index.Entries {
+		if entry := &index.Entries[position]; IsCheckedOut(entry) && entry.Stat.Modified.Seconds == 0 && cone.HasFile(entry.Path) {
+			unrecorded = append(unrecorded, *entry)
+		}
+	}
+	if len(unrecorded) == 0 {
+		return nil
+	}
+	previous := readPreviousIndex(repo)
+	for _, entry := range unrecorded {
+		if findEntry(repo, previous, entry.Path).SkipWorktree {
+			revealed = append(revealed, entry)
+		}
+	}
+	return revealed
+}
+
+// readPreviousIndex returns the index of the last RecordIndex, which is empty if it cannot be read.
+func readPreviousIndex(repo *gitrepo.Repository) *gitindex.Index {
+	previous, err := repo.GetWorktree().ReadIndexSnapshot(repo.Index)
+	if err != nil {
+		return &gitindex.Index{}
+	}
+	return previous
+}
+
+func findEntry(repo *gitrepo.Repository, index *gitindex.Index, path string) gitindex.Entry {
+	entry, _ := index.LookUp(path, repo.Objects.ReadTree) // A failure gives no entry.
+	return entry
+}
+
 // isOmittedVersion reports whether the file on disk was saved over version, which the sparse checkout had omitted. Each of three
 // signs alone has other causes, so it requires two: a path outside the cone, no stat data in the index, and no content in the clone.
+// A path that the previous index omitted counts as outside.
 func isOmittedVersion(repo *gitrepo.Repository, index *gitindex.Index, cone pathspec.Cone, version trees.File) bool {
 	if !IsSparse(repo) || !repo.IsOnDisk(version.Path) {
 		return false
 	}
 	entry := index.Find(version.Path)
+	previous := findEntry(repo, readPreviousIndex(repo), version.Path)
 	isOutside, lacksStat := !cone.HasFile(version.Path), !IsCheckedOut(&entry) || entry.Stat.Modified.Seconds == 0
-	lacksContent := !repo.Objects.Has(version.ID) || lacksLFSObject(repo, version.ID) || wasOmittedSmallBlob(repo, version)
-	return isOutside && lacksStat || lacksContent && (isOutside || lacksStat)
+	if lacksStat && (isOutside || previous.SkipWorktree) {
+		return true
+	}
+	// The hook has seen each index, so it has recorded a save that preceded a wider cone. A prune and a reset give the other two signs.
+	if !isOutside && previous.Mode != 0 && !previous.SkipWorktree && hasIndexHook(repo) {
+		return false
+	}
+	lacksContent := !repo.Objects.Has(version.ID) || lacksLFSObject(repo, version.ID) || isOmittedSmallBlob(repo, version, previous)
+	return lacksContent && (isOutside || lacksStat)
 }
 
-// wasOmittedSmallBlob reports a version that the previous index omitted, and whose blob a blobless clone may have
+// isOmittedSmallBlob reports a version that previous, its entry in the previous index, omitted, and whose blob a blobless clone may have
 // only because a fetch brought it along with the LFS pointers.
-func wasOmittedSmallBlob(repo *gitrepo.Repository, version trees.File) bool {
+func isOmittedSmallBlob(repo *gitrepo.Repository, version trees.File, previous gitindex.Entry) bool {
 	content := ReadLocalPointer(repo, version.ID)
 	if _, isPointer := lfspointer.Parse(content); isPointer || content == nil || len(content) >= gitproto.SmallBlobLimit || !gittransfer.IsBlobless(repo) {
 		return false
 	}
-	previous, err := repo.GetWorktree().ReadIndexSnapshot(repo.Index)
-	if err != nil {
-		return false
-	}
-	entry, _ := previous.LookUp(version.Path, repo.Objects.ReadTree) // A failure gives no entry.
-	return entry.SkipWorktree && entry.ID == version.ID
+	return previous.SkipWorktree && previous.ID == version.ID
 }
 
 // lacksLFSObject reports whether the clone has blob, which is a pointer, and not its object.
