@@ -25,6 +25,7 @@ import (
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/cli/user/submission"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -94,6 +95,9 @@ func (s *submitter) scanSelection(ctx context.Context, options commandline.Submi
 		return selection, err
 	}
 	selection.Index = index
+	if err := guard.CheckNestedRepositories(s.reporter, selection.Changes, selectors); err != nil {
+		return selection, err
+	}
 	return selection, refuseIncompleteSelection(ctx, s.repo, options, allChanges, selection)
 }
 
@@ -127,6 +131,10 @@ func (s *submitter) selectChanges(
 }
 
 func (s *submitter) applyCommit(ctx context.Context, plan checkout.CommitPlan, message string) error {
+	message, err := submission.AddSquashTrailers(s.repo, message)
+	if err != nil {
+		return err
+	}
 	startUpload := func(files []trees.File) { s.pusher.StartEarlyUpload(ctx, files) }
 	return checkout.ExplainError(checkout.CommitChanges(ctx, s.repo, plan, message, startUpload))
 }
