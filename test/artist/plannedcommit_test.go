@@ -18,13 +18,14 @@ import (
 
 var (
 	interferenceSeed  = flag.Uint64("interference-seed", 1, "the seed of TestServerGainsOnlyChosenChangesWhateverRunsBesideACommand")
-	interferenceSteps = flag.Int("interference-steps", 1, "the number of random steps that the same test adds to those before a commit")
+	interferenceSteps = flag.Int("interference-steps", 1, "the number of random steps that the same test adds to those of a commit")
 )
 
-// interferingGit logs each call, and runs $ACTION in $CLONE before the one with the number $STEP. Exit code 99 of $ACTION fails that call.
+// interferingGit logs each call, and runs $ACTION in $CLONE before call number $OCCURRENCE of $SUBCOMMAND.
+// Exit code 99 of $ACTION fails that call.
 const interferingGit = `#!/bin/sh
 echo "$1" >>"$CALL_LOG"
-if [ "$(wc -l <"$CALL_LOG")" -ge "$STEP" ] && mkdir "$CALL_LOG.done" 2>/dev/null; then
+if [ "$1" = "$SUBCOMMAND" ] && [ "$(grep -cxe "$1" "$CALL_LOG")" -ge "$OCCURRENCE" ] && mkdir "$CALL_LOG.done" 2>/dev/null; then
 	(cd "$CLONE" && env -u GIT_DIR -u GIT_WORK_TREE -u GIT_INDEX_FILE sh -c "$ACTION") </dev/null >/dev/null 2>&1
 	test $? != 99 || exit 128
 fi
@@ -59,27 +60,41 @@ var interferences = map[string]string{
 type committingCommand struct {
 	name, preparation, arguments string
 	hasHook                      bool
+	// commitSteps store the files and make the commit. Every run covers them.
+	commitSteps []gitCall
 }
 
-// runRound runs command with action before its Git call number step, and then submits. It returns the command's Git calls.
-func (a artist) runRound(round int, command committingCommand, action string, step int) []string {
+// gitCall names a step of a command. Calls of different subcommands can run in any order.
+type gitCall struct {
+	subcommand string
+	occurrence int
+}
+
+// runRound runs command with action before step, unless that is zero, and then submits. It returns the command's Git calls.
+func (a artist) runRound(round int, command committingCommand, action string, step gitCall) (calls []gitCall) {
 	a.Run("sh", "-ec", prepareRound+command.preparation, fmt.Sprint(round))
 	oldTip, logPath := a.GetRevision("origin/main"), filepath.Join(a.t.TempDir(), "calls")
 	action = "PATH=" + a.Run("printenv", "PATH") + "; " + action
-	wrapped := a.withGitWrapper(interferingGit).withEnvironment("CALL_LOG="+logPath, "CLONE="+a.Directory, "ACTION="+action, fmt.Sprint("STEP=", step))
+	wrapped := a.withGitWrapper(interferingGit).withEnvironment("CALL_LOG="+logPath, "CLONE="+a.Directory, "ACTION="+action,
+		"SUBCOMMAND="+step.subcommand, fmt.Sprint("OCCURRENCE=", step.occurrence))
 
 	output, err := wrapped.TryRun("sh", "-c", "git-causal "+command.arguments, fmt.Sprint(round))
-	if step > 1000 {
+	if step == (gitCall{}) {
 		require.NoError(a.t, err, output)
 	}
 	// No commit that the command has left on the branch may publish more.
 	_, _ = a.TryRun("sh", "-c", `test "$(git branch --show-current)" = main && git causal submit`)
 
-	context := fmt.Sprintf("%s before call %d:\n%s", action, step, output)
+	context := fmt.Sprintf("%s before call %v:\n%s", action, step, output)
 	a.expectOnlyChosenChanges(oldTip, context)
-	calls, err := os.ReadFile(logPath)
+	log, err := os.ReadFile(logPath)
 	require.NoError(a.t, err)
-	return strings.Fields(string(calls))
+	counts := map[string]int{}
+	for _, subcommand := range slices.Sorted(strings.FieldsSeq(string(log))) {
+		counts[subcommand]++
+		calls = append(calls, gitCall{subcommand, counts[subcommand]})
+	}
+	return calls
 }
 
 // expectOnlyChosenChanges checks what the server's main has gained since oldTip.
@@ -104,8 +119,9 @@ func TestServerGainsOnlyChosenChangesWhateverRunsBesideACommand(t *testing.T) {
 	t.Parallel()
 	const commitWork = "git add --all; git commit -qm Work\n"
 	for _, command := range []committingCommand{
-		{name: "submit", arguments: "submit -m Work"},
-		{name: "submit of paths with a hook", arguments: "submit -m Work '{a,b,renamed}*.txt'", hasHook: true},
+		{name: "submit", arguments: "submit -m Work", commitSteps: []gitCall{{"update-index", 1}, {"update-ref", 1}}},
+		{name: "submit of paths with a hook", arguments: "submit -m Work '{a,b,renamed}*.txt'", hasHook: true,
+			commitSteps: []gitCall{{"update-index", 1}, {"commit", 1}}},
 		{name: "merge", preparation: commitWork, arguments: `merge "ready$0"`},
 	} {
 		for name, action := range interferences {
@@ -117,15 +133,12 @@ func TestServerGainsOnlyChosenChangesWhateverRunsBesideACommand(t *testing.T) {
 				hash := fnv.New64()
 				_, _ = hash.Write([]byte(t.Name()))
 				random := rand.New(rand.NewPCG(*interferenceSeed, hash.Sum64()))
-				calls := alice.runRound(0, command, action, 1_000_000)
+				calls := alice.runRound(0, command, action, gitCall{})
 
-				// The first two calls open the repository. A submit reads its files and commits from the call of update-index on.
-				var steps []int
-				if first := slices.Index(calls, "update-index"); first >= 0 && command.preparation == "" {
-					steps = append(steps, first+1, first+2)
-				}
+				steps := slices.Clone(command.commitSteps)
+				require.Subset(t, calls, steps)
 				for range *interferenceSteps {
-					steps = append(steps, 3+random.IntN(len(calls)-2))
+					steps = append(steps, calls[random.IntN(len(calls))])
 				}
 				for index, step := range steps {
 					alice.runRound(index+1, command, action, step)

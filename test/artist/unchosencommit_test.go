@@ -260,5 +260,5 @@ func TestScanEndsWithAStagedNameThatStartsWithABackslash(t *testing.T) {
 	alice.WriteFile(`\temp\log.txt`, "log\n")
 	alice.RunGit("add", "--all")
 
-	alice.Run(testcluster.RequireProgram(t, "timeout", "apt-get install coreutils"), "120", "git-causal", "unlock", harbor)
+	alice.Run(testcluster.RequireProgram(t, "timeout", "apt-get install coreutils"), "--signal=KILL", "120", "git-causal", "unlock", harbor)
 }

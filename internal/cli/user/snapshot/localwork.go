@@ -3,9 +3,9 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"maps"
 	"slices"
 	"time"
 
