@@ -13,7 +13,7 @@ Hashing takes seconds for a large asset. Anything that happened meanwhile went i
 | Question | Option | Verdict |
 |---|---|---|
 | A file is saved between the scan and its hash | Refuse | A log that a running editor appends to would block every submit |
-| | Take the new content, and repeat the guards that read content | Chosen. A file that vanishes, appears or returns to its staged version is refused |
+| | Take the new content, and repeat the guards that read content | Chosen. A file that vanishes, appears or returns to its staged version is refused, also if Git restores it after the hash |
 | Hooks | Run each with `git hook run`, and write the commit in process | Repeats Git's handling of squashes, rerere, autostashes and `commit.cleanup` |
 | | Check the result of `git commit` only | The bad commit would stay on the branch, and the next submit would push it |
 | | Hold the index lock, and commit a temporary index, as `git commit PATHS` does | Chosen. The result is checked as well, and a hook's edits are copied to the real index |

@@ -70,13 +70,18 @@ type gitCall struct {
 	occurrence int
 }
 
+// withInterference returns a shell with interferingGit, which logs to logPath.
+func (a artist) withInterference(action string, step gitCall, logPath string) artist {
+	action = "PATH=" + a.Run("printenv", "PATH") + "; " + action
+	return a.withGitWrapper(interferingGit).withEnvironment("CALL_LOG="+logPath, "CLONE="+a.Directory, "ACTION="+action,
+		"SUBCOMMAND="+step.subcommand, fmt.Sprint("OCCURRENCE=", step.occurrence))
+}
+
 // runRound runs command with action before step, unless that is zero, and then submits. It returns the command's Git calls.
 func (a artist) runRound(round int, command committingCommand, action string, step gitCall) (calls []gitCall) {
 	a.Run("sh", "-ec", prepareRound+command.preparation, fmt.Sprint(round))
 	oldTip, logPath := a.GetRevision("origin/main"), filepath.Join(a.t.TempDir(), "calls")
-	action = "PATH=" + a.Run("printenv", "PATH") + "; " + action
-	wrapped := a.withGitWrapper(interferingGit).withEnvironment("CALL_LOG="+logPath, "CLONE="+a.Directory, "ACTION="+action,
-		"SUBCOMMAND="+step.subcommand, fmt.Sprint("OCCURRENCE=", step.occurrence))
+	wrapped := a.withInterference(action, step, logPath)
 
 	output, err := wrapped.TryRun("sh", "-c", "git-causal "+command.arguments, fmt.Sprint(round))
 	if step == (gitCall{}) {
@@ -173,5 +178,17 @@ func TestSubmitPushesOnlyTheChangesOfAHookThatAreWithinItsSelection(t *testing.T
 	require.Contains(t, alice.runCure(refusal), "private.txt")
 	alice.Run("sh", "-c", listCures(refusal)[1])
 	s.expectPushed("main", "private.txt", "private\n")
+	alice.expectChanges()
+}
+
+func TestSubmitCommitsNoFileThatAStashHasRestoredAfterItWasRead(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	oldTip := alice.GetRevision("HEAD")
+	alice.WriteFile(notes, "stashed\n")
+
+	wrapped := alice.withInterference("git stash", gitCall{"update-ref", 1}, filepath.Join(t.TempDir(), "calls"))
+	output := wrapped.RunExpectingFailure("restored "+notes, "git-causal", "submit", "-m", "Edit")
+
+	require.Equal(t, oldTip, alice.fetchMain(), output)
 	alice.expectChanges()
 }

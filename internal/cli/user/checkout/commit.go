@@ -72,6 +72,9 @@ func stagePlan(ctx context.Context, repo *gitrepo.Repository, plan CommitPlan, f
 	if err := plan.requireBaseline(ctx, repo, update.Index); err != nil {
 		return err
 	}
+	if err := plan.refuseRestoredFiles(repo, update.Index); err != nil {
+		return err
+	}
 	if len(plan.edits) == 0 {
 		return finish()
 	}

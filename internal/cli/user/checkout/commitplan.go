@@ -40,6 +40,8 @@ type CommitPlan struct {
 	isSelected func(path string) bool
 	// edits stage the selected files.
 	edits []gitindex.Entry
+	// states has the metadata with which those files were read.
+	states snapshot.FileStates
 	// unselected has the entries of HEAD for the staged changes that the commit omits.
 	unselected []gitindex.Entry
 }
@@ -47,7 +49,7 @@ type CommitPlan struct {
 // PlanCommit reads and stores the files of selection, and changes neither the index nor a ref. It returns an *UnmergedError for a
 // conflict. It refuses if a file has appeared, vanished or lost its change since the scan, or if the commit would change another path.
 func PlanCommit(ctx context.Context, repo *gitrepo.Repository, selection Selection) (CommitPlan, error) {
-	plan := CommitPlan{index: selection.Index, isSelected: selection.IsSelected}
+	plan := CommitPlan{index: selection.Index, isSelected: selection.IsSelected, states: snapshot.FileStates{}}
 	unmergedPaths := snapshot.ListChangedPaths(selection.Changes, snapshot.Change.IsUnmerged)
 	if err := RefuseUnmergedPaths(ctx, repo, unmergedPaths); err != nil {
 		return plan, err
@@ -91,6 +93,7 @@ func (p *CommitPlan) readFiles(ctx context.Context, repo *gitrepo.Repository, se
 			p.SavedPaths = append(p.SavedPaths, file.Path)
 		}
 		p.edits = append(p.edits, snapshot.NewEntry(file.File))
+		p.states[file.Path] = file.Info
 	}
 	if len(unplannedPaths) > 0 {
 		return refuseConcurrentChange("moved, deleted or restored " + refusal.DescribePaths(unplannedPaths))
@@ -169,6 +172,26 @@ func (p *CommitPlan) requireBaseline(ctx context.Context, repo *gitrepo.Reposito
 	isSame := func(left, right gitindex.Difference) bool { return gitindex.HaveSameVersion(left.Staged, right.Staged) }
 	if !slices.EqualFunc(planned, staged, isSame) {
 		return refuseConcurrentChange("changed the index")
+	}
+	return nil
+}
+
+// refuseRestoredFiles refuses if Git has checked out one of the files since the plan read it, as a stash does. current, the index
+// before the edits, then has the stat data of the new file. The commit would leave the old version on disk as an edit that undoes it.
+func (p *CommitPlan) refuseRestoredFiles(repo *gitrepo.Repository, current *gitindex.Index) error {
+	var paths []string
+	for _, edit := range p.edits {
+		entry := current.Find(edit.Path)
+		if !entry.Mode.IsBlob() || entry.ID == edit.ID || entry.Stat == p.index.Find(edit.Path).Stat {
+			continue
+		}
+		info, err := repo.GetWorktree().Lstat(edit.Path)
+		if err == nil && !hasSameStat(p.states[edit.Path], info) && entry.Stat.Modified.Matches(gitindex.NewStat(info).Modified) {
+			paths = append(paths, edit.Path)
+		}
+	}
+	if len(paths) > 0 {
+		return refuseConcurrentChange("restored " + refusal.DescribePaths(paths))
 	}
 	return nil
 }
