@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -34,11 +35,24 @@ func (s *certificateSource) reload() (isChanged bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("load http.certificate_file %s and http.key_file %s: %w", s.certificateFile, s.keyFile, err)
 	}
+	if start := loaded.Leaf.NotBefore; time.Now().Before(start) && s.current.Load() != nil && !s.isExpired() {
+		return false, fmt.Errorf("http.certificate_file %s is not valid before %s", s.certificateFile, start.Format(time.RFC3339))
+	}
 	previous := s.current.Swap(&loaded)
 	return previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, slices.Equal), nil
 }
 
-func (s *certificateSource) getExpiry() time.Time { return s.current.Load().Leaf.NotAfter }
+// getExpiry covers the leaf and its issuer. A later certificate may be a cross-signed root, which clients replace by their own.
+func (s *certificateSource) getExpiry() time.Time {
+	current := s.current.Load()
+	if len(current.Certificate) > 1 {
+		issuer, err := x509.ParseCertificate(current.Certificate[1])
+		if err == nil && issuer.NotAfter.Before(current.Leaf.NotAfter) {
+			return issuer.NotAfter
+		}
+	}
+	return current.Leaf.NotAfter
+}
 
 func (s *certificateSource) isExpired() bool { return time.Now().After(s.getExpiry()) }
 

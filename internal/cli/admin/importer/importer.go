@@ -105,6 +105,14 @@ func readGit(ctx context.Context, source string, arguments ...string) (string, e
 
 // listRefspecs maps the source's refs to the server's.
 func listRefspecs(ctx context.Context, options Options) ([]string, error) {
+	// Git searches the parents of a directory that is no repository, such as an uninitialized submodule.
+	subdirectory, err := readGit(ctx, options.Source, "rev-parse", "--show-prefix")
+	if err != nil {
+		return nil, err
+	}
+	if subdirectory != "" {
+		return nil, fmt.Errorf("%s is no repository, but the directory %s of another: name the top of a clone, or a mirror", options.Source, subdirectory)
+	}
 	const prefix = api.BranchRefPrefix
 	listing, err := readGit(ctx, options.Source, "for-each-ref", "--format=%(objectname) %(refname)", prefix, remoteTrackingPrefix)
 	if err != nil {
