@@ -150,7 +150,11 @@ func (n *Network) serveMember(writer http.ResponseWriter, request *http.Request)
 		panic(http.ErrAbortHandler)
 	}
 	if name := GetCallerName(request); n.isMember != nil && name != n.identity.name && !n.isMember(name) {
-		http.Error(writer, fmt.Sprintf("replica %s is not in the member table of replica %s", name, n.identity.name), http.StatusForbidden)
+		status := http.StatusForbidden
+		if n.wasRemoved != nil && n.wasRemoved(name) {
+			status = http.StatusGone
+		}
+		http.Error(writer, fmt.Sprintf("replica %s is not in the member table of replica %s", name, n.identity.name), status)
 		return
 	}
 	n.mux.ServeHTTP(writer, request)

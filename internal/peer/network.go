@@ -73,6 +73,8 @@ type Config struct {
 	// IsMember, if set, selects the other replicas whose calls and bulk requests are
 	// served. A removed replica still has a valid certificate.
 	IsMember func(name string) bool
+	// WasRemoved, if set, makes the refusal of a replica that is no member 410 instead of 403.
+	WasRemoved func(name string) bool
 	// Started, if set, is closed when all handlers are registered. Calls and bulk requests wait for that.
 	Started <-chan struct{}
 	// Logger defaults to slog.Default().
@@ -81,11 +83,12 @@ type Config struct {
 
 // Network is one replica's endpoint. Its methods are safe for concurrent use.
 type Network struct {
-	identity  *identity
-	overrides map[string]string
-	isMember  func(name string) bool
-	started   <-chan struct{}
-	logger    *slog.Logger
+	identity   *identity
+	overrides  map[string]string
+	isMember   func(name string) bool
+	wasRemoved func(name string) bool
+	started    <-chan struct{}
+	logger     *slog.Logger
 	// otherProtocolLog limits the log lines about a peer of another release, which redials many times a second.
 	otherProtocolLog rate.Sometimes
 
@@ -126,6 +129,7 @@ func Listen(config Config) (*Network, error) {
 		identity:         identity,
 		overrides:        config.AddressOverrides,
 		isMember:         config.IsMember,
+		wasRemoved:       config.WasRemoved,
 		started:          config.Started,
 		logger:           config.Logger,
 		otherProtocolLog: rate.Sometimes{Interval: 5 * time.Second},

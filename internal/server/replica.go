@@ -160,7 +160,7 @@ func (r *replica) listenToPeers() error {
 	}
 	r.network, err = peer.Listen(peer.Config{
 		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides,
-		IsTCPOnly: r.settings.Peer.IsTCPOnly, IsMember: r.isMember, Started: r.started, Logger: r.logger,
+		IsTCPOnly: r.settings.Peer.IsTCPOnly, IsMember: r.isMember, WasRemoved: r.wasRemoved, Started: r.started, Logger: r.logger,
 	})
 	if err != nil {
 		return err
@@ -176,6 +176,11 @@ func (r *replica) listenToPeers() error {
 func (r *replica) isMember(name string) bool {
 	node := r.startedNode.Load()
 	return node != nil && slices.ContainsFunc(node.GetStatus().Members, func(member consensus.MemberStatus) bool { return member.Name == name })
+}
+
+func (r *replica) wasRemoved(name string) bool {
+	node := r.startedNode.Load()
+	return node != nil && slices.Contains(node.GetStatus().RemovedNames, name)
 }
 
 // joinCluster starts object replication and consensus, each of which needs the other.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts as ahead of any head that it was made on top of. That also cures data that is already migrated, which linking the tip's version would not.
 
-**Tests.** `TestMigrationFinishesInARepositoryWithALostTip`.
+**Tests.** `TestMigrationFinishesInARepositoryWithALostTip`, `TestImportedBranchWithALaterSidecarEditLocksItsAsset`.

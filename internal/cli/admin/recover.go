@@ -76,8 +76,10 @@ func printLogs(output io.Writer, name string, report recovery.Report) {
 	fmt.Fprintf(output, "Replica %s has %s.\n", name, own)
 	for _, peer := range report.Peers {
 		switch {
+		case peer.HasRemovedCaller():
+			fmt.Fprintf(output, "Replica %s is running, and its cluster has removed %s.\n", peer.Name, name)
 		case peer.IsRefused():
-			fmt.Fprintf(output, "Replica %s is running, and either has no log or no longer lists %s as a member.\n",
+			fmt.Fprintf(output, "Replica %s is running, and either has no log or does not list %s as a member.\n",
 				peer.Name, name)
 		case peer.Err != nil:
 			fmt.Fprintf(output, "Replica %s did not answer: %v\n", peer.Name, peer.Err)

@@ -206,6 +206,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		HasInitialCopy:      c.membership.hasInitialCopy,
 		Slowness:            c.getReportedSlowness(),
 		IsDegraded:          c.health.degradation.Cause != "",
+		IsContested:         c.membership.isContested,
 	}
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
 		ping.Contacts = c.listContacts(false)
@@ -256,6 +257,7 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 		}
 		if !peer.isForked && !c.hasForkedFrom(ping) {
 			c.recordMarks(ping)
+			c.learnContest(ping)
 		}
 	}
 	if !isNewest {

@@ -45,6 +45,8 @@ type MemberStatus struct {
 	Member
 	// IsLearner is true until the member has joined and caught up. A learner does not vote.
 	IsLearner bool
+	// IsNew is true from the member's addition until it has first caught up. Any other learner may have had data before.
+	IsNew bool
 	// LacksInitialCopy is true for an added voter until its first CatchUp has succeeded. Data outside the state machine
 	// need not count it toward a majority until then, because CatchUp runs again before its promotion.
 	LacksInitialCopy bool
@@ -67,6 +69,8 @@ type Status struct {
 	ClusterID uint64
 	// ReplacedClusterIDs are the clusters that this one was recovered from.
 	ReplacedClusterIDs []uint64
+	// RemovedNames were ever removed, and may be members again. The caller must not change them.
+	RemovedNames []string
 	// IsRecoveryPending is true in a successor before its first command, which should therefore be a client's.
 	IsRecoveryPending bool
 	// Leader is the name of the leader, or "" if none is known.
@@ -123,6 +127,7 @@ func (c *Core) GetStatus() Status {
 		Err:          c.haltReason,
 	}
 	status.IsDiskUnconfirmed = c.disk.isUncheckedCopy()
+	status.RemovedNames = c.knownTable.GetRemovedNames()
 	status.IsRecoveryPending = isRecoveryPending(c.knownTable)
 	for _, replaced := range c.knownTable.GetReplacedClusters() {
 		status.ReplacedClusterIDs = append(status.ReplacedClusterIDs, replaced.ClusterId)
@@ -149,6 +154,7 @@ func (c *Core) GetStatus() Status {
 			member.ContactID = peer.incarnation + uint64(peer.reconnectedAt)
 			hasInitialCopy = peer.ping.GetHasInitialCopy()
 		}
+		member.IsNew = record.IsNew
 		member.LacksInitialCopy = isNewVoter(record) && !hasInitialCopy
 		member.Lag = c.writer.commit - min(appliedIndex, c.writer.commit)
 		status.Members[i] = member

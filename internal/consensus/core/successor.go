@@ -65,12 +65,26 @@ func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replace
 	// A sender that the survivor's table has never listed was added after the end of its log.
 	wasMember := slices.Contains(replaced.PendingMemberNames, senderName) || !isRemoved(c.knownTable, senderName)
 	if (isLater || hasOwnLeader) && wasMember && len(replaced.PendingMemberNames) > 0 {
-		c.membership.isContested = true
+		c.recordContest()
 	}
 	if ping.Address != "" {
 		destination := Destination{Name: senderName, Address: ping.Address}
 		envelope := &wire.Envelope{Body: &wire.Envelope_Successor{Successor: c.knownTable}}
 		c.output.Messages = append(c.output.Messages, Message{Destination: destination, Envelope: envelope})
+	}
+}
+
+// recordContest also tells the peers, since the old member may not reach the leader, which may change or restart.
+func (c *Core) recordContest() {
+	if !c.membership.isContested {
+		c.membership.isContested = true
+		c.schedulePings()
+	}
+}
+
+func (c *Core) learnContest(ping *wire.Ping) {
+	if ping.IsContested && ping.ClusterId == c.knownTable.GetClusterId() && isRecoveryPending(c.knownTable) {
+		c.recordContest()
 	}
 }
 

@@ -1558,7 +1558,9 @@ type Ping struct {
 	// The delay of the sender's slowest resource, as a percentage of that resource's limit, or 0 if it serves no request.
 	Slowness uint64 `protobuf:"varint,28,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// True while the sender is much slower than a majority of the voters.
-	IsDegraded    bool `protobuf:"varint,29,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsDegraded bool `protobuf:"varint,29,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// True if the sender knows that a member of a replaced cluster has contested the pending recovery.
+	IsContested   bool `protobuf:"varint,30,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1794,13 @@ func (x *Ping) GetSlowness() uint64 {
 func (x *Ping) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *Ping) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
 	}
 	return false
 }
@@ -2199,7 +2208,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
 	"\bduration\x18\x03 \x01(\x03R\bduration\x12#\n" +
-	"\ris_unreliable\x18\x04 \x01(\bR\fisUnreliable\"\xba\b\n" +
+	"\ris_unreliable\x18\x04 \x01(\bR\fisUnreliable\"\xdd\b\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -2239,7 +2248,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x10has_initial_copy\x18\x1b \x01(\bR\x0ehasInitialCopy\x12\x1a\n" +
 	"\bslowness\x18\x1c \x01(\x04R\bslowness\x12\x1f\n" +
 	"\vis_degraded\x18\x1d \x01(\bR\n" +
-	"isDegraded\"\x8b\a\n" +
+	"isDegraded\x12!\n" +
+	"\fis_contested\x18\x1e \x01(\bR\visContested\"\x8b\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

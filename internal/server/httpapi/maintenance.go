@@ -7,7 +7,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/peerset"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -49,7 +48,8 @@ func (h *Handler) recordBackup(*exchange, struct{}) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// writeBackupPack leaves out the wants that no replica supplies, so that one lost tip does not block the others.
+// writeBackupPack leaves out the wants that no replica has, so that one lost tip does not block the others.
+// A peer that cannot be asked is an error.
 func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error {
 	wants, wantsErr := oid.ParseEach(request.Wants)
 	haves, havesErr := oid.ParseEach(request.Haves)
@@ -63,7 +63,7 @@ func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error
 		}
 	}
 	err := h.config.Objects.Git.EnsureObjects(call.ctx, call.repository, wants...)
-	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, peerset.ErrUnavailable) {
+	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) {
 		return err
 	}
 	repository, err := h.config.Objects.Git.GetRepository(call.repository)

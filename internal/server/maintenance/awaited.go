@@ -34,7 +34,8 @@ func (s *Service) RecordAwaitedLFS(ctx context.Context) error {
 	var failedVoters []string
 	voterCount := 0
 	for _, member := range s.config.GetStatus().Members {
-		if member.Role != consensus.RoleVoter {
+		// Every majority that has stored an upload includes a majority of the voters that are not new.
+		if member.Role != consensus.RoleVoter || member.IsNew {
 			continue
 		}
 		if voterCount++; !slices.Contains(replies, recordReply{member.Name}) {

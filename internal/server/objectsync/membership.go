@@ -38,6 +38,8 @@ type majorityGoal struct {
 	isCounted func(consensus.MemberStatus) bool
 	// ignoresSilent skips an object that only a member that does not answer can have.
 	ignoresSilent bool
+	// absentLearner, unless it is empty, counts as a member that does not answer, although searches omit it.
+	absentLearner string
 	// lossError, unless it is nil, is the failure for an LFS object that every member lacks.
 	lossError error
 	// needsGitRoots makes a Git root that every member lacks a failure.
@@ -85,6 +87,9 @@ func (s *Service) restoreMajority(ctx context.Context, goal majorityGoal) error 
 			s.Directories.RecordLostGitRoots()
 			gitErr = s.Directories.NewOldGitDirectoryError()
 		}
+		if missing, isMissing := errors.AsType[*gitstore.MissingObjectError](gitErr); isMissing && goal.absentLearner != "" {
+			gitErr = &peerset.SilentHolderError{Object: "Git object " + missing.ID.String(), SilentNames: []string{goal.absentLearner}}
+		}
 		return errors.Join(s.Git.TolerateLoss(gitErr, goal.ignoresSilent), s.fetchUnderReplicatedLFS(ctx, name, goal))
 	})
 }
@@ -111,6 +116,9 @@ func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string
 			}
 		}
 		unlocated, err := s.LFS.Fetcher.FetchLocated(ctx, lfsfetch.PriorityAtRisk, repository, needed, copies)
+		if goal.absentLearner != "" {
+			search.SilentNames = append(search.SilentNames, goal.absentLearner)
+		}
 		// By default, an object that nobody has must not keep the cluster from regaining a voter.
 		switch {
 		case len(unlocated) == 0:
@@ -213,6 +221,12 @@ func (s *Service) handlePrepareRemoval(ctx context.Context, _ string, removal Re
 		return "", err
 	}
 	goal := majorityGoal{isCounted: removal.isRemaining, ignoresSilent: removal.SkipsLost, needsRestoring: removal.Name == "" || removal.Name == pending.Replica}
+	for _, member := range s.Peers.GetStatus().Members {
+		// After a recovery, each survivor is a learner until it has joined.
+		if member.Name == removal.Name && member.IsLearner && !member.IsReachable && !member.IsNew && member.Role != consensus.RoleCache {
+			goal.absentLearner = member.Name
+		}
+	}
 	if err := s.restoreMajority(ctx, goal); err != nil {
 		return "", err
 	}

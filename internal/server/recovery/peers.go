@@ -47,6 +47,12 @@ func (r PeerReport) IsRefused() bool {
 	return isReply && reply.StatusCode == http.StatusForbidden
 }
 
+// HasRemovedCaller reports a running member whose cluster has removed this replica.
+func (r PeerReport) HasRemovedCaller() bool {
+	reply, isReply := errors.AsType[*peer.RemoteError](r.Err)
+	return isReply && reply.StatusCode == http.StatusGone
+}
+
 // ServeLogStatus lets Run on another member compare that member's log with this replica's.
 func ServeLogStatus(network *peer.Network, getStatus func() consensus.Status) {
 	peer.HandleCall(network, logStatusPath, func(context.Context, string, struct{}) (LogStatus, error) {
@@ -111,6 +117,9 @@ func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
 	best := PeerReport{LogStatus: LogStatus{LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm}}
 	for _, report := range reports {
 		switch {
+		case report.HasRemovedCaller():
+			return fmt.Errorf("nothing was changed, because this replica was removed from the cluster of replica %s, which has a later log: "+
+				"if that cluster has lost its majority, run this command there", report.Name)
 		case report.LastIndex == 0 || survivor.HasReplaced(report.ClusterID):
 		case report.Role == consensus.RoleCache: // Run refuses it, so its later log must not block every other replica.
 		case survivor.Table == nil:
