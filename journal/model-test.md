@@ -582,13 +582,13 @@ that `HEAD` had before the command and lacks after it, and that the working tree
 
 ## Seed 9950037
 
-It reported `carried-unneeded` in step 102, and alike with the programs of `d6a1da86`. The product is wrong, and **it is not fixed**: see [Known issues](../docs/known-issues.md).
+It reported `carried-unneeded` in step 102, and alike with the programs of `d6a1da86`. The product was wrong, and was [fixed later](bugs/sync-completes-moves-of-a-picked-path.md).
 
 A branch moved an asset from `a` to `x`, to `y` and back to `x`, and then created a new asset at `y`. A user on `main` cherry-picked that commit, which added only `y`.
 The push check refuses it, because the picked link follows the move in the chain of `y`. A `lock --sync` of an unrelated file replayed the commit and completed the move:
 `a` became a redirector, and the output named only the locked file. The working tree showed that; that the replay's resolver does it was read from `integrateCarry`, not traced.
 
-The open script `sync-completes-earlier-moves-of-a-picked-path` has the case in eight steps. These variants were written by hand:
+The script `sync-keeps-earlier-moves-of-a-picked-path` has the case in eight steps. These variants were written by hand:
 
 | Variant | Result |
 |---|---|

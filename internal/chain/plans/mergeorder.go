@@ -440,6 +440,11 @@ func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 	if file.isAtLiveLink() && position.Index >= index {
 		return nil
 	}
+	// The picked commit lacked this link too. Its copy must not change a file that its author left alone.
+	isUntouched := file.theirs.at.HasSameContent(file.base.at) && file.theirs.position.Index < index
+	if p.query.Kind == KindCherryPick && isUntouched {
+		return nil
+	}
 	link, err := file.stored.GetLink(index)
 	if err != nil {
 		return err
