@@ -4,11 +4,11 @@ Only with a window does Blender run timers, record undo steps and clear bpy.data
 the event loop. Each has its own file in the current directory, which is a working copy. OTHER_CLONE is one that the steps push from.
 """
 
+import logging
 import os
 import subprocess
 import sys
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -175,7 +175,7 @@ def run_steps() -> Steps:
         try:
             yield from step(Path.cwd() / f"{step.__name__}.blend")
         except Exception:
-            traceback.print_exc()
+            logging.getLogger(__name__).exception("step %s failed", step.__name__)
             failure_count += 1
     sys.stdout.flush()
     sys.stderr.flush()

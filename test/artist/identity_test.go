@@ -140,6 +140,23 @@ func TestDirectoryMoveWithMergeableAssetsIsSubmittedWhole(t *testing.T) {
 	}
 }
 
+func TestSubmitOfAnAssetAsksForItsIgnoredSidecar(t *testing.T) {
+	const newPath = "Stones/Rock.uasset"
+	s := newStudio(t)
+	alice := seedUnityProject(s)
+	alice.WriteFile(".git/info/exclude", "*.meta\n*.import\n")
+	alice.runCausal("lock", rockPath)
+	alice.renameOnDisk(rockPath, newPath, "", sidecarSuffix)
+	// The project tracks no such file.
+	alice.WriteFile(newPath+".import", "uid=\"uid://rock\"\n")
+
+	require.Contains(t, alice.runCausal("status"), "Git ignores "+newPath+sidecarSuffix+",")
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Move the rock"))
+
+	s.expectPushed("main", newPath+sidecarSuffix, formatSimilarSidecar(rockPath, 1))
+	require.Empty(t, alice.RunGit("ls-files", "*.import"))
+}
+
 // replaceMoverAndRenameIt returns the clone of bob, who has committed a rename of the script that alice has deleted beside a new one.
 func replaceMoverAndRenameIt(s *studio) artist {
 	alice := seedUnityProject(s)

@@ -6,30 +6,37 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMergeWithTextConflictsAdvisesACommitOfAFileThatEqualsItsResult(t *testing.T) {
-	studio := newStudio(t)
-	carol := divergeWithTextConflict(studio)
-	carol.WriteFile(port, "port v1")
-	carol.runCausal("submit", "-m", "Add the port")
-	bob := studio.joinWithClone("bob", "b")
-	bob.WriteFile(port, "port v1")
+func TestAdviceForAnIgnoredFileInTheWayPublishesNothingOfIt(t *testing.T) {
+	const settingsPath = "Config/Local.ini"
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
+	bob.WriteFile(".git/info/exclude", "Local.ini\n")
+	bob.WriteFile(settingsPath, "Password=private\n")
+	alice.submitFiles(map[string]string{settingsPath: "Password=\n"})
 
-	cure := listCures(bob.expectRefusal(exitLocalEdits, "merge", "props"))[0]
+	refusal := bob.expectRefusal(exitLocalEdits, "merge")
+	require.Contains(t, refusal, "ignored "+settingsPath)
+	bob.runCure(refusal)
 
-	bob.RunExpectingFailure("these text files have conflicts", "sh", "-c", cure)
-	bob.expectChanges("M  "+harbor, "UU "+notes)
+	bob.expectFile(settingsPath, "Password=\n")
+	require.Equal(t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD"))
+	require.Equal(t, "Password=private", bob.RunGit("show", "stash^3:"+settingsPath))
 }
 
-func TestSyncAdvisesNoMergeOfABranchThatOnlyHeadContains(t *testing.T) {
-	studio := newStudio(t)
-	_, bob := divergeBeforeLocks(studio)
-	bob.RunGit("fetch")
-	bob.RunGit("reset", "--hard", "origin/main")
+func TestMergeOfATagOrAnAbbreviatedIDAdvisesTheFullID(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "--create", "props")
+	tagged := alice.submitFiles(map[string]string{notes: "tagged\n"})
+	alice.RunGit("tag", "--annotate", "--message=Release", "v1.0")
+	alice.RunGit("push", "origin", "v1.0")
+	later := alice.submitFiles(map[string]string{notes: "later\n"})
+	bob.RunGit("fetch", "--tags")
 
-	refusal := bob.expectRefusal(exitBehind, "lock", "--sync", town)
+	bob.runCure(bob.expectRefusal(exitRefused, "merge", "v1.0"))
+	bob.RunGit("merge-base", "--is-ancestor", tagged, "HEAD")
+	bob.expectFile(notes, "tagged\n")
 
-	require.NotContains(t, listCures(refusal), "git causal merge main")
-	bob.runCure(refusal)
-	bob.runCausal("submit", "-m", "Keep the town")
-	studio.expectPushed("props", town, formatScene("bob", "8"))
+	bob.runCure(bob.expectRefusal(exitRefused, "merge", later[:10]))
+	bob.expectFile(notes, "later\n")
 }

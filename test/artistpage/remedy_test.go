@@ -1,6 +1,7 @@
 package artistpage_test
 
 import (
+	"encoding/base64"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,23 @@ func TestSecondClickOfADoubleClickIsIgnored(t *testing.T) {
 		String(requestCount)}`, selectRow(harbor)+" button")
 
 	require.Equal(t, "0", requestCount)
+}
+
+func TestPageKeepsTheChangesListedWhileTheTokenIsRefused(t *testing.T) {
+	s := newStudio(t)
+	bob := openPage(t, s.cloneAs("bob", "c"), "Maps")
+	bob.RunGit("causal", "lock", harbor)
+	bob.WriteFile(harbor, "harbor by bob")
+	bob.waitForText(selectOwnRow(harbor), "Edited")
+
+	bob.RunGit("config", "http.extraHeader", "Authorization: Basic "+base64.StdEncoding.EncodeToString([]byte("bob:revoked")))
+	bob.WriteFile(harbor, "later harbor by bob")
+
+	bob.waitForText("#warnings", "Sign in again, in a terminal")
+	bob.waitForText(selectOwnRow(harbor), "Lock unknown")
+	bob.waitForText(selectOwnRow(harbor), "Edited")
+	require.Empty(t, bob.readButtonLabels(`#warnings [data-key="status"]`))
+
+	bob.RunGit("config", "--unset", "http.extraHeader")
+	bob.waitForText(selectOwnRow(harbor), "Yours")
 }

@@ -28,6 +28,18 @@ func RefuseIgnoredFiles(ctx context.Context, repo *gitrepo.Repository, selectors
 		advice.NewRemedy("Omit each ignored path, or add it and submit again", buildGitCommand(repo, "git add --force --sparse", paths)))
 }
 
+// RefuseIgnoredObstacles precedes advice to commit paths, which block command. An ignored file may be private, and a commit would publish it.
+func RefuseIgnoredObstacles(ctx context.Context, repo *gitrepo.Repository, paths []string, command advice.Script) error {
+	selectors := sliceutil.MapSlice(paths, func(path string) pathspec.Selector { return pathspec.Selector{Kind: pathspec.KindFile, Path: path} })
+	ignoredPaths, err := snapshot.ListIgnoredFiles(ctx, repo, selectors)
+	if err != nil || len(ignoredPaths) == 0 {
+		return err
+	}
+	return advice.Refuse(refusal.CodeLocalEdits,
+		"The update would overwrite your ignored "+refusal.DescribePaths(ignoredPaths)+", since someone has committed a file there. Nothing was changed.",
+		advice.NewRemedy("Move yours to a stash, which stays on this computer, and try again", buildGitCommand(repo, "git stash push --all", ignoredPaths), command))
+}
+
 // RefuseIgnoredSidecars refuses changes that create an asset whose sidecar Git ignores, so that the commit would omit its GUID.
 func RefuseIgnoredSidecars(ctx context.Context, repo *gitrepo.Repository, options commandline.SubmitOptions, changes []snapshot.Change) error {
 	paths, err := snapshot.ListIgnoredSidecars(ctx, repo, changes)

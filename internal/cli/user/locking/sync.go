@@ -388,6 +388,9 @@ func explainBlockedSync(ctx context.Context, repo *gitrepo.Repository, err error
 		if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
 			return err
 		}
+		if err := guard.RefuseIgnoredObstacles(ctx, repo, blocked.Paths, options.BuildCommand()); err != nil {
+			return err
+		}
 		stage, err := checkout.BuildStageCommand(repo, blocked.Paths)
 		if err != nil {
 			return err

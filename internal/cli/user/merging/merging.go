@@ -207,6 +207,9 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options merge.Op
 		job.Theirs, job.isCommit = commit, true
 		return job, m.server.FetchCommits(ctx, nil, m.repo.Objects.ListMissing([]oid.ID{commit}))
 	}
+	if err := refuseOtherRevision(ctx, m.repo, name, options); err != nil {
+		return job, err
+	}
 	merges, err := history.ListUnpushedMerges(ctx, m.repo, m.repo.Head)
 	if err == nil && len(merges) == 0 {
 		err = advice.Refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
@@ -461,6 +464,9 @@ func explainBlockedMerge(ctx context.Context, repo *gitrepo.Repository, cause er
 		return checkout.ExplainError(cause)
 	}
 	if err := guard.RefuseUnchosenPaths(ctx, repo, blocked.Paths); err != nil {
+		return err
+	}
+	if err := guard.RefuseIgnoredObstacles(ctx, repo, blocked.Paths, command); err != nil {
 		return err
 	}
 	unmerged, err := snapshot.ListUnmerged(repo)

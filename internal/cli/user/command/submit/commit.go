@@ -106,6 +106,9 @@ func (s *submitter) refuseUnsafeContent(ctx context.Context, options commandline
 	if err := guard.RefuseUnmaterializedEdits(ctx, s.repo, options, sliceutil.MapSlice(selected, guard.GetChangedPath), oid.Zero); err != nil {
 		return err
 	}
+	if err := guard.RefuseIgnoredSidecars(ctx, s.repo, options, selected); err != nil {
+		return err
+	}
 	if err := guard.RefuseOversizedFiles(ctx, s.repo, options, selected); err != nil {
 		return err
 	}

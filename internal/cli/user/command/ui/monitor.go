@@ -166,8 +166,13 @@ func (m *monitor) followStatus() {
 				m.stopFeed()
 			}
 			hasReplaced := result.replaceUnstableReports(state.listFiles())
+			if result.Code == api.CodeUnauthenticated && state.Status != nil && state.LocalBranch == localBranch {
+				// The user's work stays listed until they have signed in again.
+				result.Files = state.Status.Files
+			} else {
+				state.Saves = slices.DeleteFunc(state.Saves, func(save fileReport) bool { return save.saveNumber <= coveredSaveCount })
+			}
 			state.Status, state.LocalBranch = &result, localBranch
-			state.Saves = slices.DeleteFunc(state.Saves, func(save fileReport) bool { return save.saveNumber <= coveredSaveCount })
 			// The event of a file can have been handled since the status ended.
 			hasWithdrawn := state.withdrawOutdatedReports(newWorkingFiles(m.clone.Load().Repo), filestate.MatchEveryPath)
 			clear(m.isInStatus)

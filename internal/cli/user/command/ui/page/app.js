@@ -65,6 +65,7 @@ function updateChoices(change) {
   storeChoices(state.root, choices);
 }
 
+const isSignedOut = () => state.status?.code === "unauthenticated";
 const listRunningJobs = () => (state.jobs ?? []).filter(job => job.is_running);
 const isWait = job => parseCommand(job.commands).name === "wait";
 const findWait = path => listRunningJobs().find(job => isWait(job) && parseCommand(job.commands).paths.includes(path));
@@ -112,7 +113,8 @@ function createName(path, showsDirectory, tag = "div", attributes = {}) {
 }
 
 function createState(file, ...details) {
-  const {tone, label, detail} = describeState(file, state.status?.branch);
+  const isUnconfirmed = isSignedOut() && file.state === "locked";
+  const {tone, label, detail} = isUnconfirmed ? {tone: "warning", label: "Lock unknown"} : describeState(file, state.status?.branch);
   const waiters = listWaiters(file.path);
   return createElement("div", {class: "state"}, createElement("span", {class: `badge ${tone}`}, label), " ",
     waiters.length > 0 && createElement("span", {class: "badge warning"}, describeWaiters(waiters)),
@@ -189,7 +191,9 @@ function renderWarnings() {
   const files = listUnsafeFiles();
   updateChildren(getElement("warnings"), [
     !isConnected && createCard("stopped", {tone: "danger", title: "This page is no longer updated", text: "Start “git causal ui” again, which opens a new page."}),
-    status.code && createCard("status", {tone: "danger", title: "Your files could not be checked", text: describeMessage(status)}, createRemedyButtons(status)),
+    // Signing in needs a terminal, so its commands are text and no buttons.
+    isSignedOut() ? createCard("status", {tone: "danger", title: "Sign in again, in a terminal", text: status.message})
+      : status.code && createCard("status", {tone: "danger", title: "Your files could not be checked", text: describeMessage(status)}, createRemedyButtons(status)),
     status.is_offline && createCard("offline", {tone: "warning", title: "You are offline", text: "Keep working on the files that are yours. Locking and submitting need the server."}),
     (status.notices ?? []).slice(0, MAX_WARNINGS).map(notice => createCard(notice.message, {tone: "warning", text: describeMessage(notice)}, createRemedyButtons(notice))),
     files.slice(0, MAX_WARNINGS).map(file => createCard(`file:${file.path}`, describeWarning(file), createFixButtons(file))),
@@ -271,7 +275,7 @@ function renderWork() {
     createGroup("Waiting for", listRunningJobs().filter(isWait).map(createWaitRow)),
     state.status?.omitted_count && createElement("li", {class: "more"}, `And ${formatFileCount(state.status.omitted_count)} more.`),
   ].filter(Boolean);
-  const emptyText = state.status ? "Nothing yet. Lock a file, edit it in your own program, and save. It then shows up here, ready to submit." : "Checking your files…";
+  const emptyText = state.status?.code ? "Your files could not be checked." : state.status ? "Nothing yet. Lock a file, edit it in your own program, and save. It then shows up here, ready to submit." : "Checking your files…";
   updateChildren(getElement("own-files"), rows.length ? rows : [createElement("li", {class: "empty"}, emptyText)]);
   const {label, needsMessage, request} = planSubmit();
   getElement("message").required = needsMessage;
