@@ -53,12 +53,15 @@ func TestRevertOfACherryPickedAssetLands(t *testing.T) {
 
 		if command == stockSubmit {
 			alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", command))
+			alice.Run("sh", "-c", command)
+			expectedNotes = strings.Replace(expectedNotes, "one", "cheat", 1) // The user's own merge of text is that of Git.
+		} else {
+			alice.runCure(alice.RunExpectingFailure("would drop your revert", "sh", "-c", command))
 		}
-		alice.Run("sh", "-c", command)
 
 		bob.RunGit("pull")
 		bob.expectFile(harbor, "harbor v0")
-		bob.expectFile(notes, strings.Replace(expectedNotes, "one", "cheat", 1)) // Text merges as in Git.
+		bob.expectFile(notes, expectedNotes)
 		bob.expectFile("fix.txt", "fix\n")
 	}, stockSubmit, causalSubmit)
 }
