@@ -185,11 +185,7 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, invento
 			return nil, err
 		}
 		conflict, isUnmerged := unmerged[path]
-		if isUnmerged && (edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || snapshot.HasWorkingMarkers(repo, path)) {
-			continue
-		}
-		// The directory of a submodule is no working file, and its absence is no delete.
-		if isUnmerged && edit.working.IsAbsent() && (conflict.Ours.Mode == object.ModeGitlink || conflict.Theirs.Mode == object.ModeGitlink) {
+		if isUnmerged && isUneditedConflict(repo, conflict, edit.working) {
 			continue
 		}
 		isConflict := isUnmerged || strings.Contains(resolved, "\t"+path+"\x00")
@@ -203,6 +199,15 @@ func listUncommittedEdits(ctx context.Context, repo *gitrepo.Repository, invento
 		}
 	}
 	return omitIncomingDeletes(ctx, repo, edits, result.incoming, isDeletedConflict)
+}
+
+// isUneditedConflict reports whether working is one side of conflict, or has its markers.
+func isUneditedConflict(repo *gitrepo.Repository, conflict snapshot.UnmergedFile, working trees.File) bool {
+	// The directory of a submodule is no working file, so that side is never on disk.
+	if working.IsAbsent() && (conflict.Ours.Mode == object.ModeGitlink || conflict.Theirs.Mode == object.ModeGitlink) {
+		return true
+	}
+	return working.ID == conflict.Ours.ID || working.ID == conflict.Theirs.ID || snapshot.HasWorkingMarkers(repo, working.Path)
 }
 
 // omitIncomingDeletes removes from edits each delete in isDeletedConflict that only takes the side of
