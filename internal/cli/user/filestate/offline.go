@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/connection"
 	"causal.example/causal/internal/cli/user/gitrepo"
@@ -19,6 +20,7 @@ import (
 	"causal.example/causal/internal/cli/user/positions"
 	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // Freshness says how current an answer is.
@@ -62,6 +64,8 @@ type LocalView struct {
 	Scope string
 	// Locks are the live locks by file.
 	Locks map[filekey.Key]api.Lock
+	// privateBranch is set if the working copy has one in Scope.
+	privateBranch localstate.PrivateBranch
 }
 
 // ReadLocalView reads the view of scope, or of the current branch if scope is empty.
@@ -79,7 +83,11 @@ func (c *Checker) ReadLocalViewWith(ctx context.Context, scope string, readView 
 		return LocalView{}, err
 	}
 	view, err := readView(scope)
-	return LocalView{View: view, Scope: scope, Locks: mergeLocks(scope, c.server.Credentials.GetAccountName(), ledger, view)}, err
+	local := LocalView{View: view, Scope: scope, Locks: mergeLocks(scope, c.server.Credentials.GetAccountName(), ledger, view)}
+	if private := localstate.ReadPrivateBranch(c.repo); ledger.Scopes[private.LocalBranch] == scope {
+		local.privateBranch = private
+	}
+	return local, err
 }
 
 // ConvertRecord returns the lock that record has.
@@ -102,9 +110,13 @@ func CheckOffline(
 }
 
 // checkFilesOffline is the offline form of the server's check. The view knows a file's
-// head only if it changed while the clone followed the feed.
+// head only if it changed while the clone followed the feed. The private branch has those that a lock has carried.
 func checkFilesOffline(ctx context.Context, repo *gitrepo.Repository, view LocalView, paths []string) ([]api.FileStatus, error) {
 	unmergeable, err := snapshot.FindUnmergeableOnDisk(ctx, repo, paths)
+	if err != nil {
+		return nil, err
+	}
+	carriedFiles, err := readCarriedFiles(ctx, repo, view.privateBranch)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +131,9 @@ func checkFilesOffline(ctx context.Context, repo *gitrepo.Repository, view Local
 		status := api.FileStatus{Path: path, IsMergeable: !unmergeable[path] && !hasRecord}
 		if lock, isLocked := lockset.FindCoveringLock(view.Locks, path); isLocked {
 			status.Lock, status.IsMergeable = &lock, false
+		}
+		if carried := carriedFiles[key]; record.HeadRevision == "" && !carried.IsMergeable {
+			record.Path, record.HeadRevision, record.HeadContent = path, carried.Revision, connection.FormatID(carried.ID)
 		}
 		// The user's own push or a later fetch can be newer than the record.
 		if record.HeadRevision != "" && record.HeadContent != connection.FormatID(baseFile.ID) {
@@ -136,17 +151,31 @@ func checkFilesOffline(ctx context.Context, repo *gitrepo.Repository, view Local
 	return statuses, nil
 }
 
+// readCarriedFiles returns the files of private, which outlives a carry that was dropped offline.
+func readCarriedFiles(ctx context.Context, repo *gitrepo.Repository, private localstate.PrivateBranch) (map[filekey.Key]carry.File, error) {
+	if private.Tip.IsZero() || len(repo.Objects.ListMissing([]oid.ID{private.Tip})) > 0 {
+		return nil, nil
+	}
+	history, err := carry.NewStore(repo).ReadHistory(ctx, private.Tip, private.Parent)
+	if err != nil {
+		return nil, err
+	}
+	return history.Files, nil
+}
+
 // GuessScope returns the scope of the current branch without asking the server: the remembered one of the branch or of
-// its upstream, or else that of the remembered branches that contain the base revision. It asks if those have several.
+// its upstream, or else that of the remembered branches that contain the base revision. It asks if those have several,
+// or if none contains it and the clone knows several scopes.
 func GuessScope(ctx context.Context, repo *gitrepo.Repository, ledger localstate.Ledger) (string, error) {
 	name := repo.GetOperationBranch()
 	if scope := cmp.Or(ledger.Scopes[name], ledger.Scopes[repo.GetUpstream(name)]); scope != "" && name != "" {
 		return scope, nil
 	}
-	var choices []api.Scope
+	var choices, knownScopes []api.Scope
 	for _, branch := range slices.Sorted(maps.Keys(ledger.Scopes)) {
 		scope := ledger.Scopes[branch]
-		if repo.SharedBase.IsZero() || slices.ContainsFunc(choices, func(choice api.Scope) bool { return choice.Name == scope }) {
+		hasSameName := func(choice api.Scope) bool { return choice.Name == scope }
+		if repo.SharedBase.IsZero() || slices.ContainsFunc(choices, hasSameName) {
 			continue
 		}
 		tip, err := repo.ResolveCommit(ctx, repo.GetTrackingRef(branch))
@@ -160,6 +189,12 @@ func GuessScope(ctx context.Context, repo *gitrepo.Repository, ledger localstate
 		if hasBase {
 			choices = append(choices, api.Scope{Name: scope, Trunk: branch})
 		}
+		if !tip.IsZero() && !slices.ContainsFunc(knownScopes, hasSameName) {
+			knownScopes = append(knownScopes, api.Scope{Name: scope, Trunk: branch})
+		}
+	}
+	if len(choices) == 0 && len(knownScopes) > 1 {
+		choices = knownScopes
 	}
 	switch len(choices) {
 	case 0:

@@ -117,7 +117,9 @@ func (l *Locker) Lock(ctx context.Context, options commandline.LockOptions) (Loc
 		result.Locks, err = l.RequestLocks(ctx, request)
 	}
 	if options.Wait {
-		err = l.waitAndLock(ctx, job, err)
+		turnLock := newTurnLock(l.repo)
+		defer turnLock.Close()
+		err = l.waitAndLock(ctx, job, turnLock, err)
 	}
 	if err != nil {
 		return result, l.finishRefusedLock(ctx, job, err)

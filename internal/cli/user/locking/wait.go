@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/atomicfile"
 	"causal.example/causal/internal/cli/user/branches"
 	"causal.example/causal/internal/cli/user/commandline"
 	"causal.example/causal/internal/cli/user/connection"
@@ -19,6 +23,7 @@ import (
 	"causal.example/causal/internal/cli/user/lockset"
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/refusal"
+	"causal.example/causal/internal/cli/user/snapshot"
 	"causal.example/causal/internal/timing"
 )
 
@@ -36,7 +41,7 @@ const (
 
 // waitAndLock continues after a lock request that returned err. If the timeout
 // ends the wait, it returns the last refusal, or one for the lock that has replaced that refusal's.
-func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error {
+func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, turnLock *flock.Flock, err error) error {
 	isWaitable := func() bool {
 		if lockset.IsRefusedAsHeldElsewhere(l.server, err) {
 			return false // The queue is of users, so it would give the turn at once.
@@ -55,6 +60,9 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 		defer cancel()
 	}
 	for isWaitable() {
+		if err := turnLock.Unlock(); err != nil {
+			return err
+		}
 		blockingLock, waitError := waitForTurn(waitContext, l.server, l.reporter, queue)
 		if waitError != nil {
 			if ctx.Err() != nil || waitContext.Err() == nil {
@@ -67,18 +75,7 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 		}
 		lastLock := cmp.Or(blockingLock, refusal.ListRefusedFiles(err)[0].Lock)
 		stopRenewal := startTurnRenewal(ctx, l.server, queue)
-		if err = followHead(ctx, l.repo, job.Options); err == nil {
-			l.repo.Index.Preload()
-			// The file's new head is probably on the branch of its last holder.
-			fetchedBranches := []string{l.repo.Branch}
-			if lastLock != nil && lastLock.Branch != l.repo.Branch {
-				fetchedBranches = append(fetchedBranches, lastLock.Branch)
-			}
-			l.server.StartEarlyFetch(ctx, fetchedBranches...)
-			l.server.Early.StartCatchUp(ctx, job.request)
-			job.result.Locks, err = l.RequestLocks(ctx, job.request)
-			err = l.syncAndLock(ctx, job, err)
-		}
+		err = l.takeTurn(ctx, job, turnLock, lastLock)
 		stopRenewal(err == nil)
 	}
 	// A grant leaves the queues of the locked files only.
@@ -86,6 +83,43 @@ func (l *Locker) waitAndLock(ctx context.Context, job *lockJob, err error) error
 		leaveQueue(ctx, l.server, queue, leaveTimeout)
 	}
 	return err
+}
+
+// takeTurn syncs and locks. It starts again if another command moves HEAD meanwhile. lastLock may be nil.
+// It returns with turnLock held, because Lock still depends on HEAD.
+func (l *Locker) takeTurn(ctx context.Context, job *lockJob, turnLock *flock.Flock, lastLock *api.Lock) error {
+	if _, err := turnLock.TryLockContext(ctx, snapshot.LockRetryInterval); err != nil {
+		return err
+	}
+	// The file's new head is probably on the branch of its last holder.
+	fetchedBranches := []string{l.repo.Branch}
+	if lastLock != nil && lastLock.Branch != l.repo.Branch {
+		fetchedBranches = append(fetchedBranches, lastLock.Branch)
+	}
+	for attempt := 1; ; attempt++ {
+		if err := followHead(ctx, l.repo, job.Options); err != nil {
+			return err
+		}
+		l.repo.Index.Preload()
+		l.server.StartEarlyFetch(ctx, fetchedBranches...)
+		l.server.Early.StartCatchUp(ctx, job.request)
+		var err error
+		job.result.Locks, err = l.RequestLocks(ctx, job.request)
+		err = l.syncAndLock(ctx, job, err)
+		if err == nil || attempt == connection.MaxAttempts {
+			return err
+		}
+		if isHeadCurrent, headError := l.repo.IsHeadCurrent(ctx); isHeadCurrent || headError != nil {
+			return err
+		}
+		l.server.Early.Discard()
+	}
+}
+
+// newTurnLock returns the lock that makes the waits of one working copy take their turns one after the other.
+// Two syncs at once would each replace the private branch with one that lacks the other's carry.
+func newTurnLock(repo *gitrepo.Repository) *flock.Flock {
+	return atomicfile.NewLock(filepath.Join(repo.GitDirectory, "causal-turn.flock"))
 }
 
 // followHead reads HEAD and the base revision again, because the user keeps working during a wait.

@@ -181,15 +181,17 @@ func (m *Merger) PrepareMerge(ctx context.Context, name string, options merge.Op
 	}
 	job.KeepsOurs, job.TakesTheirs = pathspec.NewMatcher(ours), pathspec.NewMatcher(theirs)
 	// A replica without a majority still plans a merge, and takes its push if only mergeable files change.
-	if _, err := m.reconciler.Connect(ctx); err != nil && api.GetCode(err) != api.CodeNoQuorum {
+	_, err = m.reconciler.Connect(ctx)
+	isCutOff := api.GetCode(err) == api.CodeNoQuorum
+	if err != nil && !isCutOff {
 		return job, err
 	}
 	branch, err := m.tracker.RegisterBranch(ctx)
 	if err != nil {
 		return job, err
 	}
-	source, _, err := m.server.GetBranch(ctx, name)
-	if err != nil && api.GetCode(err) != api.CodeUnknownBranch {
+	source, err := m.tracker.FindVisibleBranch(ctx, name, isCutOff)
+	if err != nil {
 		return job, err
 	}
 	job.Scope, job.isForeign = branch.Scope, source.Scope != branch.Scope

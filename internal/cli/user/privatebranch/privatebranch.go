@@ -4,6 +4,7 @@ package privatebranch
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -21,6 +22,7 @@ import (
 	"causal.example/causal/internal/cli/user/notice"
 	"causal.example/causal/internal/cli/user/push"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -56,11 +58,25 @@ func (m *Manager) DropUnusedCarries(ctx context.Context, scope string, released 
 	}
 	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
 		err := m.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, released, nil)
+		if m.isOfflineDownload(ctx, err) {
+			notice.NotifyInfo(m.reporter, "The carried files stay until your next sync, submit or unlock, because only the server has this branch's versions.")
+			continue
+		}
 		if err != nil && !connection.IsOffline(err) && !checkout.IsUnmerged(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// isOfflineDownload reports whether err is a failure of Git while no replica with a majority answers. Git and Git LFS
+// report an unreachable server with the same exit code as any other failure.
+func (m *Manager) isOfflineDownload(ctx context.Context, err error) bool {
+	if _, isGitError := errors.AsType[*gitcli.Error](err); !isGitError {
+		return false
+	}
+	_, isStale, err := m.server.ListScopes(ctx)
+	return connection.IsOffline(connection.RequireCurrent(isStale, err))
 }
 
 // DropRetractedCarries follows the grant of locks. The base revision contains their heads,

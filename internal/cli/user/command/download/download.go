@@ -67,16 +67,24 @@ func renderDownload(w *output.TextWriter, result Result) {
 func Download(
 	ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, store *localstate.Store, reporter notice.Reporter, arguments []string,
 ) (lfscache.DownloadResult, error) {
-	if _, err := lockledger.NewReconciler(repo, server, store, reporter).Connect(ctx); err != nil {
-		return lfscache.DownloadResult{}, err
+	// A replica without a majority still serves the files that it has.
+	_, connectError := lockledger.NewReconciler(repo, server, store, reporter).Connect(ctx)
+	if connectError != nil && api.GetCode(connectError) != api.CodeNoQuorum {
+		return lfscache.DownloadResult{}, connectError
 	}
 	if err := lfscache.AddDirectories(ctx, repo, arguments); err != nil {
 		return lfscache.DownloadResult{}, err
 	}
 	result, err := lfscache.New(repo, server).Download(ctx)
-	if err == nil && result.PlaceholderCount > 0 {
-		err = api.Refusef(api.CodeMissingObject, "Placeholders whose content the server lacks: %d. Tell an admin. Placeholders replaced: %d.",
+	if err != nil {
+		return result, err
+	}
+	if result.PlaceholderCount > 0 && connectError != nil {
+		return result, connectError // Another office may have the content.
+	}
+	if result.PlaceholderCount > 0 {
+		return result, api.Refusef(api.CodeMissingObject, "Placeholders whose content the server lacks: %d. Tell an admin. Placeholders replaced: %d.",
 			result.PlaceholderCount, len(result.ReplacedPaths))
 	}
-	return result, err
+	return result, lockledger.RememberFollowedScopes(ctx, repo, server, store, lfscache.MaxFollowedBranches)
 }
