@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/hugepages"
+	"causal.example/causal/internal/server/lfswire"
 	"causal.example/causal/internal/timing"
 )
 
@@ -39,8 +40,8 @@ type memoryBudget struct {
 	// Pebble takes its memtables out of its cache. With cgo, that is outside the Go heap.
 	stateCache, stateMemTable int64
 	goLimit                   int64
-	// gitCache, requests and feedHistory are parts of goLimit.
-	gitCache, requests, feedHistory int64
+	// gitCache, requests, feedHistory and codec are parts of goLimit.
+	gitCache, requests, feedHistory, codec int64
 }
 
 func divideMemory(limit config.ByteSize) memoryBudget {
@@ -48,6 +49,7 @@ func divideMemory(limit config.ByteSize) memoryBudget {
 	total := int64(limit)
 	division := memoryBudget{stateCache: total / 8, stateMemTable: min(total/56, maxMemTableBytes), gitCache: total / 4}
 	division.goLimit, division.requests, division.feedHistory = total-division.stateCache, total/2, total/8
+	division.codec = min(total/4, lfswire.MaxCodecMemory)
 	return division
 }
 

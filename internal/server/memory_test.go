@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/server/config"
 )
 
 func TestMemoryLimitFollowsALiveHeapThatApproachesIt(t *testing.T) {
@@ -47,4 +49,12 @@ func TestMemoryIsPopulatedInProportionToTheAllocationRate(t *testing.T) {
 	require.Zero(t, selectPopulatedBytes(largeHeapBytes-1, 1<<30), "small heap")
 	require.EqualValues(t, 16<<20, selectPopulatedBytes(largeHeapBytes, 1<<20))
 	require.EqualValues(t, 2<<30, selectPopulatedBytes(largeHeapBytes, 1<<30))
+}
+
+func TestTheCodecsMemoryIsAShareOfTheLimit(t *testing.T) {
+	for limit, expected := range map[config.ByteSize]int64{256 << 20: 64 << 20, 8 << 30: 512 << 20} {
+		if actual := divideMemory(limit).codec; actual != expected {
+			t.Errorf("the codec has %d bytes of %d; expected %d", actual, limit, expected)
+		}
+	}
 }

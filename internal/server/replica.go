@@ -198,7 +198,8 @@ func (r *replica) joinCluster() (err error) {
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
 		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
 		PreviousLFS: previousLFS, ObjectDirectories: objectDirectories, UploadQuota: int64(r.settings.UploadQuota),
-		ScrubPeriod: time.Duration(r.settings.ScrubPeriodDays) * 24 * time.Hour,
+		CodecMemoryBytes: divideMemory(r.settings.GetMemoryLimit()).codec,
+		ScrubPeriod:      time.Duration(r.settings.ScrubPeriodDays) * 24 * time.Hour,
 	})
 	if err != nil {
 		return err

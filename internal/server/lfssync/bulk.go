@@ -215,6 +215,14 @@ func (u *Uploader) runGroup(group *uploadGroup) {
 	// A replica that is stopping still stores what it has acknowledged.
 	localErr := u.storeGroup(context.WithoutCancel(ctx), group.repository, group.contents)
 	close(group.stored)
+	if localErr != nil {
+		// One of the voters that share the store may still reach it.
+		for _, address := range current.ListVotingPeers() {
+			if slices.Contains(sharing, address.Name) && u.sendGroup(ctx, address, group) == nil {
+				break
+			}
+		}
+	}
 
 	neededCount := min(len(peers), current.GetMajoritySize()-current.CountVoters(u.name))
 	for neededCount > 0 {

@@ -102,14 +102,20 @@ func (q *Quota) CheckUploadQuota(repository, user string, objects []blobstore.Ob
 	return q.quota.check(repository, user, objects...)
 }
 
+// ReleaseCharge ends the charge of an object that was deleted.
+func (q *Quota) ReleaseCharge(repository string, id blobstore.ID) {
+	q.quota.release(lfsrecord.Key{Repository: repository, ID: id})
+}
+
 // ChargeUpload calls upload if object fits in user's quota. The object then
 // counts until a commit refers to it or garbage collection deletes it. What is kept of user's cut uploads
 // counts too, but the oldest is dropped to make room, because a user has no other way to remove it.
 func (q *Quota) ChargeUpload(repository, user string, object blobstore.Object, upload func() error) error {
-	isReferenced, err := q.records.IsReferenced(repository, object.ID)
+	recorded, err := q.records.ReadLFSRecords(repository, []blobstore.Object{{ID: object.ID}})
 	if err != nil {
 		return err
 	}
+	isReferenced := recorded[0].Size == object.Size // With another size, the peers would keep any amount without a charge.
 	quota, key := q.quota, lfsrecord.Key{Repository: repository, ID: object.ID}
 	limitPartials := func(kept blobstore.Object) {
 		quota.mutex.Lock()

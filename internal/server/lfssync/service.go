@@ -9,6 +9,7 @@
 package lfssync
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -51,12 +52,14 @@ type Config struct {
 	Previous blobstore.Store
 	// UploadQuota is the number of bytes of unreferenced objects that Quota allows each user.
 	UploadQuota int64
-	Directories *objectdir.Monitor
-	Notes       *objectnotes.File
-	Peers       *peerset.Set
-	Network     *peer.Network
-	Jobs        *background.Runner
-	Logger      *slog.Logger
+	// CodecMemoryBytes bounds the encoders and decoders of transfers. Zero selects lfswire.MaxCodecMemory.
+	CodecMemoryBytes int64
+	Directories      *objectdir.Monitor
+	Notes            *objectnotes.File
+	Peers            *peerset.Set
+	Network          *peer.Network
+	Jobs             *background.Runner
+	Logger           *slog.Logger
 }
 
 // Service is the wiring of a replica's LFS components. Their methods are safe for concurrent use.
@@ -86,7 +89,7 @@ func New(config Config) *Service {
 		Notes: config.Notes, Peers: peers, Jobs: jobs, AwaitPending: bulk.waitUntilStored, ReportCorruption: repairer.startScrub,
 	})
 	blobs := local.GetBlobs()
-	codec := lfswire.NewCodec(local.OpenUntilPurged)
+	codec := lfswire.NewCodec(local.OpenUntilPurged, cmp.Or(config.CodecMemoryBytes, lfswire.MaxCodecMemory))
 	endpoint := lfspeer.NewEndpoint(lfspeer.Config{
 		State: config.State, Git: config.Git, Local: local, Stores: stores, Peers: peers, Network: config.Network, Logger: logger,
 		Codec: codec, MaxPartialSize: config.UploadQuota,

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A base is an object of the same repository in this replica's store.
 //   - What it decodes goes to a Put, which verifies the hash. So a wrong base, delta or prefix can only fail the transfer.
-//   - Encoders and decoders together hold about maxCodecMemory bytes at most. Beyond that, transfers are plain.
+//   - Encoders and decoders together hold about the memory that NewCodec was given, at most. Beyond that, transfers are plain.
 package lfswire
 
 import (
@@ -27,12 +27,13 @@ import (
 )
 
 const (
-	maxCodecMemory  = 512 << 20
+	// MaxCodecMemory is the most that a replica gives to NewCodec.
+	MaxCodecMemory  = 512 << 20
 	partialLifetime = 24 * time.Hour
 	maxHintCount    = 200_000
 )
 
-// ErrBusy reports that an encoded body would exceed maxCodecMemory.
+// ErrBusy reports that an encoded body would exceed the codec's memory.
 var ErrBusy = errors.New("the replica is decoding too many transfers; send the object plain")
 
 // Format describes a body. The zero value is the basic transfer of Git LFS.
@@ -97,10 +98,10 @@ type Codec struct {
 // OpenFunc is blobstore.Store.Open.
 type OpenFunc = func(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error)
 
-// NewCodec returns a codec that reads its bases through openBase.
-func NewCodec(openBase OpenFunc) *Codec {
+// NewCodec returns a codec that reads its bases through openBase, and holds memoryBytes.
+func NewCodec(openBase OpenFunc, memoryBytes int64) *Codec {
 	return &Codec{
-		Partials: blobstore.NewPartials(partialLifetime), openBase: openBase, memory: semaphore.NewWeighted(maxCodecMemory),
+		Partials: blobstore.NewPartials(partialLifetime), openBase: openBase, memory: semaphore.NewWeighted(memoryBytes),
 		Arrivals: otter.Must(&otter.Options[lfsrecord.Key, Format]{MaximumSize: maxHintCount}),
 	}
 }
@@ -146,7 +147,8 @@ func (c *Codec) acquireBase(ctx context.Context, repository string, size int64, 
 	if format.HasBase() {
 		content, baseSize, err := c.openBase(ctx, repository, format.Base)
 		if err != nil {
-			return base, nil, fmt.Errorf("open the base of a delta: %w", err)
+			// Also if the store is down: the sender then repeats the upload without a base, and the peers can store that.
+			return base, nil, fmt.Errorf("%w: this replica cannot open %s, the base of a delta", blobstore.ErrNotFound, format.Base)
 		}
 		base, closeBase = blobcodec.Base{Content: content, Size: baseSize}, content.Close
 	}

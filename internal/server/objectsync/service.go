@@ -44,6 +44,8 @@ type Config struct {
 	ObjectDirectories []string
 	// UploadQuota is the number of bytes of unreferenced LFS objects that each user may have.
 	UploadQuota int64
+	// CodecMemoryBytes is lfssync.Config.CodecMemoryBytes.
+	CodecMemoryBytes int64
 	// ScrubPeriod is the time within which a scrub must hash every LFS object. Only Start needs it.
 	ScrubPeriod time.Duration
 	// Logger defaults to slog.Default().
@@ -83,7 +85,8 @@ func New(config Config) (*Service, error) {
 	cache, isCache := config.LFS.(*blobcache.Cache)
 	lfs := lfssync.New(lfssync.Config{
 		Name: name, State: config.State, Git: config.Git, Blobs: config.LFS, Previous: config.PreviousLFS, UploadQuota: config.UploadQuota,
-		IsCache: isCache, Directories: directories, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
+		CodecMemoryBytes: config.CodecMemoryBytes,
+		IsCache:          isCache, Directories: directories, Notes: notes, Peers: peers, Network: config.Network, Jobs: jobs, Logger: logger,
 	})
 	git := gitsync.New(gitsync.Config{
 		Name: name, Directory: config.Directory, State: config.State, Git: config.Git, StatLFS: lfs.StatForCheckout,

@@ -106,6 +106,7 @@ func (e *Eraser) deleteCopies(ctx context.Context, repository string, isPurged m
 	var deletions errgroup.Group
 	deletions.SetLimit(lfslocal.ParallelStatCount)
 	for id := range isPurged {
+		e.lfs.ReleaseCharge(repository, id)
 		deletions.Go(panics.Wrap(func() error { return e.lfs.DeleteCopies(ctx, repository, id) }))
 	}
 	return errors.Join(journalErr, deletions.Wait())

@@ -34,12 +34,15 @@ type sender struct {
 	progress atomic.Pointer[state.WebhookProgress]
 }
 
+// growthBatchCount is the number of full batches after which a size that status 413 has halved doubles again.
+const growthBatchCount = 8
+
 // run returns when ctx ends.
 func (s *sender) run(ctx context.Context) {
 	client := newHTTPClient()
 	defer client.CloseIdleConnections()
 	var drainedSequence uint64
-	maxEventCount := maxPageEventCount
+	maxEventCount, fullBatchCount := maxPageEventCount, 0
 	for ctx.Err() == nil {
 		var page []delivery
 		var hasMore bool
@@ -62,7 +65,14 @@ func (s *sender) run(ctx context.Context) {
 		for _, next := range page {
 			if !s.deliver(ctx, client, next) {
 				maxEventCount, drainedSequence, hasMore = len(next.message.Changes)/2, 0, true
+				fullBatchCount = 0
 				break
+			}
+			if len(next.message.Changes) >= maxEventCount {
+				fullBatchCount++
+			}
+			if fullBatchCount == growthBatchCount {
+				maxEventCount, fullBatchCount = min(2*maxEventCount, maxPageEventCount), 0
 			}
 		}
 		if !hasMore {

@@ -36,6 +36,9 @@ import (
 // ContentsByPath describes the files of a commit.
 type ContentsByPath = map[string]string
 
+// UploadQuota is the upload quota of a Replica, in bytes.
+const UploadQuota = 1 << 30
+
 // PushFiles pushes a child of parent as alice, and returns it.
 func (r *Replica) PushFiles(branch string, parent oid.ID, files ContentsByPath) oid.ID {
 	tip := r.BuildCommit(parent, files)
@@ -87,7 +90,7 @@ func StartReplica(t testing.TB) *Replica {
 	peers := peertest.NewCluster(t)
 	network := peers.ListenWithConfig(peers.NewConfig("a"))
 	objects, err := objectsync.New(objectsync.Config{
-		Name: "a", Directory: directory, State: store, Git: git, LFS: lfs, Network: network, Logger: logger,
+		Name: "a", Directory: directory, State: store, Git: git, LFS: lfs, Network: network, Logger: logger, UploadQuota: UploadQuota,
 	})
 	require.NoError(t, err)
 	clientRepository, err := git.OpenRepository("client")
