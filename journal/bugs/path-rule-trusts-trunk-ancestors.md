@@ -20,5 +20,7 @@ A file whose base version changes while the tip keeps its own is decided, agains
 **Cost.** Only for a user whom a path rule limits: one bisection of the log per new branch or merge of protected files. Not measured at scale. Such a user can no longer branch from
 the middle of a lead's push if a protected file differs there, or reset a pushed branch to before a merge that brought one. History older than the log is trusted.
 
-**Tests.** `TestRandomHistoriesKeepTheVersionsOfTheLeads`, which also requires that every honest merge passes; `TestABranchTakesNoVersionThatWasNeverAtTheTrunksTip`;
+**Gap.** A model tester of the fix discarded a change of `main` in the first push of a branch of another scope. A creation now counts as an update from its fork.
+
+**Tests.** `TestANewBranchOfAnotherScopeCannotDiscardAProtectedChangeOfMain`; `TestRandomHistoriesKeepTheVersionsOfTheLeads`, which also requires that every honest merge passes; `TestABranchTakesNoVersionThatWasNeverAtTheTrunksTip`;
 `TestAConflictResolutionCannotDiscardAProtectedChangeOfTheTrunk`.

@@ -10,6 +10,8 @@
 
 **Cost.** A second scan of the refs per creation. A branch and a tag can no longer share a name.
 
+**Gap.** A model tester of the fix captured `git merge origin` with the tag `origin`, which is now refused too.
+
 **Not done.** Advice still prints short names, which matters only for a ref from an import or an earlier release. The changelog has the command that finds those.
 
 **Tests.** `TestNoNewRefShadowsABranchOrHead`, `TestAShadowingRefOfAnEarlierReleaseBlocksNoPushAndCanBeDeleted`.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -39,7 +40,7 @@ func (c *PushCheck) checkChanges(update *refUpdate, scopeName string) error {
 	}
 	switch {
 	case update.Old.IsZero():
-		return check.checkCreation()
+		err = check.checkCreation()
 	case update.Ref == scopeTrunk.ref:
 		err = c.visitChanges(update.Old, update.New, func(path string) error { return check.decideChange(path, policy.Request{}) })
 	default:
@@ -103,8 +104,9 @@ func (c changeCheck) checkFork(source trunk, sourceRef string) error {
 
 // checkSideBranch decides an update of an existing branch that is no trunk.
 func (c changeCheck) checkSideBranch() error {
-	before, after, err := c.findLineages(c.scopeTrunk)
-	if err != nil {
+	before, beforeError := c.findLineage(c.update.Old, c.scopeTrunk.tip)
+	after, err := c.findLineage(c.update.New, c.scopeTrunk.tip)
+	if err := cmp.Or(beforeError, err); err != nil {
 		return err
 	}
 	isOwnAfter, err := c.listOwnChanges(after)
@@ -155,15 +157,11 @@ func (c changeCheck) checkSideBranch() error {
 // checkMergeOfDefaultTrunk applies checkDiscards to a branch of another scope, since any writer can create one and it can land
 // on the default trunk too. A merge that the branch has from its own trunk was decided there.
 func (c changeCheck) checkMergeOfDefaultTrunk() error {
-	before, after, err := c.findLineages(c.defaultTrunk)
-	if err != nil || slices.Equal(before.bases, after.bases) {
-		return err
-	}
-	isOwnAfter, err := c.listOwnChanges(after)
+	trunkBranch, err := c.findLineage(c.update.New, c.scopeTrunk.tip)
 	if err != nil {
 		return err
 	}
-	trunkBranch, err := c.findLineage(c.update.New, c.scopeTrunk.tip)
+	after, err := c.findLineage(c.update.New, c.defaultTrunk.tip)
 	if err != nil {
 		return err
 	}
@@ -171,6 +169,19 @@ func (c changeCheck) checkMergeOfDefaultTrunk() error {
 		if isFromTrunk, err := c.containsAll(base, after.bases...); isFromTrunk && c.sourceRef != "" || err != nil {
 			return err
 		}
+	}
+	// A new branch counts as an update from where it left its trunk. Without a fork, checkCreation has decided all its files.
+	oldTip := cmp.Or(c.update.Old, cmp.Or(trunkBranch.bases...))
+	if oldTip.IsZero() {
+		return nil
+	}
+	before, err := c.findLineage(oldTip, c.defaultTrunk.tip)
+	if err != nil || slices.Equal(before.bases, after.bases) {
+		return err
+	}
+	isOwnAfter, err := c.listOwnChanges(after)
+	if err != nil {
+		return err
 	}
 	return c.checkDiscards(before, after, isOwnAfter, c.defaultTrunk.ref)
 }
@@ -191,14 +202,6 @@ func (c changeCheck) checkDiscards(before, after lineage, isOwnAfter map[string]
 		}
 	}
 	return nil
-}
-
-func (c changeCheck) findLineages(source trunk) (before, after lineage, err error) {
-	if before, err = c.findLineage(c.update.Old, source.tip); err != nil {
-		return before, after, err
-	}
-	after, err = c.findLineage(c.update.New, source.tip)
-	return before, after, err
 }
 
 func (c changeCheck) listOwnChanges(branch lineage) (map[string]bool, error) {

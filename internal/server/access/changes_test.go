@@ -50,6 +50,16 @@ func TestAConflictResolutionCannotDiscardAProtectedChangeOfTheTrunk(t *testing.T
 	require.NoError(t, f.pushTip("carol", featureRef, resolution))
 }
 
+func TestANewBranchOfAnotherScopeCannotDiscardAProtectedChangeOfMain(t *testing.T) {
+	f := startFixture(t)
+	f.protectMaps("refs/heads/*")
+	own := f.BuildCommit(f.base, files{notesPath: "bob"})
+	require.NoError(t, f.createInScope("bob", "refs/heads/own", "own", own))
+	discard := f.buildMerge(own, f.PushFiles("main", f.base, files{configPath: "fix"}), nil)
+	requireRuleRefusal(t, f.createInScope("bob", featureRef, "own", discard), api.CodeForbidden, 1)
+	require.NoError(t, f.createInScope("bob", featureRef, "own", f.BuildCommit(own, files{notesPath: "later"})))
+}
+
 // randomCommit is a commit of a random history. The leads number their versions of configPath, and bob's is -1.
 type randomCommit struct {
 	version int

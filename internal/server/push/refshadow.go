@@ -33,7 +33,7 @@ func getShortName(ref string) string {
 // or of a branch that must always be possible.
 func hasReservedShortName(ref string) bool {
 	name := string(filekey.FromPath(getShortName(ref)))
-	if strings.HasPrefix(name+"/", "head/") || strings.HasPrefix(name, "origin/") {
+	if strings.HasPrefix(name+"/", "head/") || strings.HasPrefix(name+"/", "origin/") {
 		return true
 	}
 	return !refname.IsBranch(ref) && (name == chain.DefaultBranch || strings.HasPrefix(name, pushcheck.ReservedRescuePrefix))

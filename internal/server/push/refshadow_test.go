@@ -22,7 +22,7 @@ func TestNoNewRefShadowsABranchOrHead(t *testing.T) {
 		{"refs/heads/release/1", ""}, {"refs/tags/v1", ""}, {"refs/tags/release/1/final", ""},
 		{"refs/heads/headlights", ""}, {"refs/heads/art/HEAD", ""},
 		{"refs/heads/HEAD/x", api.CodeInvalid}, {"refs/heads/head", api.CodeInvalid}, {"refs/tags/HEAD", api.CodeInvalid},
-		{"refs/tags/origin/main", api.CodeInvalid}, {"refs/heads/origin/main", api.CodeInvalid},
+		{"refs/tags/origin", api.CodeInvalid}, {"refs/tags/origin/main", api.CodeInvalid}, {"refs/heads/origin/main", api.CodeInvalid},
 		{"refs/tags/main", api.CodeInvalid}, {"refs/main", api.CodeInvalid}, {"refs/tags/causal-rescue/bob/1", api.CodeInvalid},
 		{"refs/release/1", api.CodeConflict}, {"refs/heads/V1", api.CodeConflict},
 		{"refs/heads/heads/main", api.CodeConflict}, {"refs/heads/tags/v1", api.CodeConflict},
