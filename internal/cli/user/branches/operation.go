@@ -36,8 +36,8 @@ func buildFinishCommand(ctx context.Context, repo *gitrepo.Repository, operation
 		return nil, err
 	}
 	for _, path := range paths {
-		// Git writes no markers where one side has no file.
-		hadMarkers := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+		// Git writes no markers where one side has no file, a symbolic link or a submodule.
+		hadMarkers := unmerged[path].Ours.Mode.IsRegular() && unmerged[path].Theirs.Mode.IsRegular()
 		isText := !isUnmergeable[path] && !snapshot.IsBinaryOnDisk(repo, path)
 		if !hadMarkers || !isText || snapshot.HasWorkingMarkers(repo, path) {
 			return nil, nil

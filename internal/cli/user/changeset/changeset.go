@@ -56,6 +56,17 @@ func (l LocalFiles) AddChanges(changes []snapshot.Change) {
 	}
 }
 
+// AddSubmoduleUpdates adds the unstaged changes of submodules that a submit records.
+func (l LocalFiles) AddSubmoduleUpdates(ctx context.Context, repo *gitrepo.Repository) error {
+	changes, err := snapshot.ListSubmoduleChanges(ctx, repo)
+	for _, change := range changes {
+		if key := filekey.FromPath(change.Path); change.IsUpdate() && !l[key].IsUnmerged {
+			l[key] = LocalFile{Path: change.Path, Change: ChangeUncommitted}
+		}
+	}
+	return err
+}
+
 // HasPath reports whether path has an entry, in any letter case.
 func (l LocalFiles) HasPath(path string) bool { return l[filekey.FromPath(path)].Path != "" }
 

@@ -228,8 +228,12 @@ func CheckWith(
 			}
 			file.base, file.committed = entries[0], entries[1]
 		}
+		// The server answers for a file at that path. Another commit of a submodule needs no lock.
+		if status.Lock == nil && isSubmoduleOnDisk(repo, *file) {
+			file.status.IsMergeable = true
+		}
 		file.assumeEdit()
-		if file.Change != changeset.ChangeNone && !status.IsMergeable {
+		if file.Change != changeset.ChangeNone && !file.status.IsMergeable {
 			changed = append(changed, file)
 		}
 	}
@@ -251,7 +255,7 @@ func CheckWith(
 // isDeleted reports a file that the base revision has and that its local change removes.
 func isDeleted(repo *gitrepo.Repository, file CheckedFile) bool {
 	if file.Change == changeset.ChangeUncommitted {
-		return !file.base.IsAbsent() && !repo.IsOnDisk(file.Path)
+		return !file.base.IsAbsent() && !repo.IsOnDisk(file.Path) && !isSubmoduleOnDisk(repo, file)
 	}
 	return !file.base.IsAbsent() && file.committed.IsAbsent()
 }
@@ -290,7 +294,13 @@ func reportUnresolved(ctx context.Context, repo *gitrepo.Repository, file Checke
 		isText = !isUnmergeable[file.Path]
 	}
 	report.State, report.IsSafeToEdit, report.IsSafeToPush, report.NeedsRescue = StateConflict, false, false, !isText
+	submodule, err := FindSubmoduleConflict(ctx, repo, file.Path)
+	if err != nil {
+		return err
+	}
 	switch {
+	case submodule != nil:
+		report.Problem, report.NextCommand, report.NeedsRescue = submodule.Describe(), submodule.MergeCommand, false
 	case !isText:
 		report.Problem = "It has an unresolved conflict."
 		report.NextCommand = advice.Run("git causal rescue", file.Path)

@@ -398,9 +398,7 @@ func (m *Merger) applyMerge(ctx context.Context, job mergeJob, result *MergeResu
 	if len(job.relocations) > 0 {
 		return mergeplan.RefuseRelocations(job.relocations, textConflicts, commit)
 	}
-	return advice.Refuse(refusal.CodeMergeConflict,
-		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),
-		advice.NewRemedy("Resolve them in a text editor, then finish", commit, result.NextCommand))
+	return refuseOpenConflicts(ctx, m.repo, textConflicts, commit, result.NextCommand)
 }
 
 // explainMergeLockRefusal advises a rescue if cause refuses the lock of a file whose unpushed edit lacks the head.

@@ -25,6 +25,9 @@ type SubmoduleChange struct {
 	IsStale bool
 }
 
+// IsUpdate reports whether a submit of the submodule records c.Commit.
+func (c SubmoduleChange) IsUpdate() bool { return !c.Commit.IsZero() && !c.IsStale }
+
 // ListSubmoduleChanges returns the unstaged changes of submodules, which ListChanges omits.
 func ListSubmoduleChanges(ctx context.Context, repo *gitrepo.Repository) ([]SubmoduleChange, error) {
 	if _, err := os.Stat(repo.GetAbsolutePath(".gitmodules")); !worktree.MayExist(err) {

@@ -91,6 +91,9 @@ func (i *inspector) readState(ctx context.Context) (read state, err error) {
 		return read, err
 	}
 	read.files.AddChanges(read.changes)
+	if err := read.files.AddSubmoduleUpdates(ctx, i.repo); err != nil {
+		return read, err
+	}
 	if read.networkError == nil && read.branch.Name != i.repo.Branch && !i.repo.TrackingTip.IsZero() {
 		read.files, read.networkError = branches.RescanNewBranch(ctx, i.repo, read.files)
 	}

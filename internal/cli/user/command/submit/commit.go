@@ -194,12 +194,15 @@ func selectSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter no
 	var stale []string
 	for _, change := range changes {
 		switch {
-		case !isSelected(change.Path), change.Commit.IsZero():
-		case change.IsStale:
-			stale = append(stale, change.Path)
-		default:
+		case !isSelected(change.Path):
+		case change.IsUpdate():
 			updated = append(updated, trees.File{Path: change.Path, Mode: object.ModeGitlink, ID: change.Commit})
+		case !change.Commit.IsZero():
+			stale = append(stale, change.Path)
 		}
+	}
+	if len(updated) > 0 {
+		notice.NotifyInfo(reporter, "This submit records the checked-out commit of submodule "+refusal.DescribePaths(snapshot.ListFilePaths(updated))+".")
 	}
 	if len(stale) > 0 {
 		notice.NotifyInfo(reporter, "Left out, because its checkout lacks the commit that the branch records: submodule "+refusal.DescribePaths(stale),
@@ -209,9 +212,12 @@ func selectSubmodules(ctx context.Context, repo *gitrepo.Repository, reporter no
 	return updated, nil
 }
 
-// refuseUnmatched refuses a mistyped argument, which would leave a file out of
+// refuseUnmatched refuses a mistyped argument, or one in a submodule, which would leave a file out of
 // the commit. selectors are the parsed arguments.
 func refuseUnmatched(ctx context.Context, repo *gitrepo.Repository, arguments []string, selectors []pathspec.Selector) error {
+	if err := guard.RefuseSubmodulePaths(repo, selectors); err != nil {
+		return err
+	}
 	scanChanges := sync.OnceValues(func() (changeset.LocalFiles, error) { return changeset.ScanChanges(ctx, repo) })
 	for index, selector := range selectors {
 		if selector.Kind == pathspec.KindFile || selector.Kind == pathspec.KindDirectory {
