@@ -15,7 +15,18 @@ func TestRestoreOfABranchTakesTheTipOfTheServer(t *testing.T) {
 		bob.runCausal("restore", "--overwrite", revision, harbor)
 
 		bob.expectFile(harbor, "landed")
-	}, "main", "origin/main", "origin/main^0")
+	}, "main", "origin/main", "@{upstream}", "origin")
+}
+
+func TestRestoreCountsParentsInTheClone(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.edit(harbor, "bad")
+	s.join("bob", "a").edit(docks, "docks v1")
+
+	alice.runCausal("restore", "--overwrite", "main~1", harbor)
+
+	alice.expectFile(harbor, "harbor v0")
 }
 
 func TestRestoreNamesEveryEditThatItReplaces(t *testing.T) {

@@ -12,28 +12,32 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// ResolveRevision returns the commit that a user's argument names, or zero. A branch of the server, spelled NAME or
-// origin/NAME and also before "~" or "^", means its current tip there. Git resolves any other revision, and refs/heads/NAME, in the clone.
-func ResolveRevision(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, revision string) (oid.ID, error) {
-	name, suffix := revision, ""
-	if index := strings.IndexAny(revision, "~^"); index >= 0 {
-		name, suffix = revision[:index], revision[index:]
-	}
+// ResolveRevision returns the commit that a user's argument names, or zero. A branch of the server, spelled NAME or as its
+// remote-tracking ref, means its current tip there. Git resolves any other revision in the clone: refs/heads/NAME, and also
+// NAME~1, which the user has counted in the clone's log.
+func ResolveRevision(ctx context.Context, repo *gitrepo.Repository, server *connection.Connection, reporter notice.Reporter, name string) (oid.ID, error) {
 	local, err := repo.ResolveCommit(ctx, name)
 	if err != nil {
 		return oid.Zero, err
 	}
 	_, parseError := oid.Parse(name)
-	if parseError == nil || name == "HEAD" || name == "" || strings.HasPrefix(name, api.BranchRefPrefix) && !local.IsZero() {
-		return repo.ResolveCommit(ctx, revision)
+	if parseError == nil || name == "HEAD" || strings.ContainsAny(name, "~^:") || strings.HasPrefix(name, api.BranchRefPrefix) && !local.IsZero() {
+		return local, nil
 	}
 	branchName := repo.TrimBranchPrefix(name)
-	if branchName == "HEAD" {
-		branchName = api.DefaultBranch
+	if !local.IsZero() {
+		// Git also finds a remote-tracking ref as "@{upstream}", "origin" or "remotes/origin/NAME".
+		ref, err := repo.Git.Read(ctx, "rev-parse", "--verify", "--quiet", "--symbolic-full-name", "--end-of-options", name)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if trackedName, isTracking := strings.CutPrefix(ref, repo.GetTrackingRef("")); isTracking {
+			branchName = trackedName
+		}
 	}
 	branch, isStale, err := server.GetBranch(ctx, branchName)
 	if IsUnpushedBranch(branch, err) || api.GetCode(err) == api.CodeInvalid {
-		return repo.ResolveCommit(ctx, revision)
+		return local, nil
 	}
 	if err != nil {
 		return oid.Zero, err
@@ -52,5 +56,5 @@ func ResolveRevision(ctx context.Context, repo *gitrepo.Repository, server *conn
 				explain.FormatName(api.BranchRefPrefix+name)+".")
 		}
 	}
-	return repo.ResolveCommit(ctx, tip.String()+suffix)
+	return tip, nil
 }
