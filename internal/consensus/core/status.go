@@ -78,6 +78,8 @@ type Status struct {
 	// HasQuorum is true while a majority is reachable, including during an ordinary election, and
 	// the replica is close enough behind the leader to answer requests.
 	HasQuorum bool
+	// IsLagging is true while a majority is reachable, and the replica is too far behind the leader for HasQuorum.
+	IsLagging bool
 	// IsCaughtUp is false while the replica must not answer clients: its disk has not been checked
 	// against its peers yet, it is a learner, it has lost its state, or it has diverged. It stays true while
 	// the replica is cut off or lags.
@@ -115,6 +117,7 @@ func (c *Core) GetStatus() Status {
 		Name:         c.name,
 		ClusterID:    c.knownTable.GetClusterId(),
 		HasQuorum:    c.hasQuorum(),
+		IsLagging:    c.quorum.isAvailable && c.lag.isLagging,
 		IsCaughtUp:   c.isCaughtUp(),
 		IsStateLost:  c.applier.isStateLost,
 		IsStalled:    c.lag.isLagging && c.getTaskDuration() > lagTimeout,

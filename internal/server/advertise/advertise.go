@@ -2,6 +2,9 @@ package advertise
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"syscall"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
@@ -79,6 +82,11 @@ func (s *Service) AdvertiseRefs(
 	if err != nil {
 		return nil, evaluation.ConvertError(err)
 	}
+	if committed.IsStale && service == gitproto.UploadPack {
+		if err := s.refuseOutdatedRefs(request.Repository, committed.OutdatedRefs, isListed, len(provisional) > 0); err != nil {
+			return nil, err
+		}
+	}
 	if committed.IsStale && isContact {
 		return nil, api.Refusef(api.CodeUnavailable,
 			"Replica %s could not get the commits of the latest push, so nothing was fetched. Fetch again.", s.GetStatus().Name)
@@ -105,6 +113,20 @@ func (s *Service) AdvertiseRefs(
 	head, _ := advertisement.Refs.Get(refname.DefaultBranch)
 	advertisement.Head = gitproto.Ref{Name: refname.DefaultBranch, ID: head.ID}
 	return advertisement, evaluation.ConvertError(err)
+}
+
+// refuseOutdatedRefs returns nil if a fetch may get older tips of outdatedRefs. Its error for a full disk has a peer answer the fetch.
+func (s *Service) refuseOutdatedRefs(repository string, outdatedRefs []string, isListed func(string) bool, hasProvisionalTips bool) error {
+	if _, hasSubstitute := s.Objects.Git.FindSubstitute(repository); hasSubstitute && !hasProvisionalTips {
+		return fmt.Errorf("store the commits of the latest push: %w", syscall.ENOSPC)
+	}
+	index := slices.IndexFunc(outdatedRefs, isListed)
+	if index < 0 || !s.Objects.Git.HasServedUnstoredTips(repository) {
+		return nil
+	}
+	return api.Refusef(api.CodeUnavailable, "Replica %s had no room for the latest commits of %s, and cannot get them from a peer now.\n"+
+		"Its own tip is older than one that it has served, so nothing was fetched. Use another replica, or fetch again once it reconnects.",
+		s.GetStatus().Name, outdatedRefs[index])
 }
 
 // recordFetch writes only for a user's first fetch, and for a writer's first

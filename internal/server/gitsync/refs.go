@@ -97,7 +97,12 @@ type refTracker struct {
 	absent         []reflist.Ref
 	finishedNumber uint64
 
+	// histories has the branches of absent.
+	histories tipHistories
+
 	served servedTips
+	// hasServedUnstoredTips changes under refreshMutex.
+	hasServedUnstoredTips atomic.Bool
 
 	mirrorMutex  sync.Mutex
 	mirroredList *RefList
@@ -147,8 +152,11 @@ func (s *RefServer) ListSelectedRefs(
 		list, absent, err := s.refreshRefs(ctx, repository)
 		var needed []oid.ID
 		for _, ref := range absent {
-			if isSelected(ref.Name) && !isLost[ref.ID] {
-				needed = append(needed, ref.ID)
+			if !isSelected(ref.Name) {
+				continue
+			}
+			if tip := repository.findNeededTip(ref, isLost); !tip.IsZero() {
+				needed = append(needed, tip)
 			}
 		}
 		if err != nil || len(needed) == 0 {
@@ -229,6 +237,9 @@ func (s *RefServer) refreshRefs(ctx context.Context, repository *gitRepository) 
 		tracker.absent, tracker.finishedNumber = absent, number
 		if status.HasQuorum && status.IsCaughtUp {
 			tracker.served.startTracking()
+			if len(absent) == 0 {
+				repository.clearUnstoredTipsRecord()
+			}
 		}
 	}
 	return tracker.list, tracker.absent, nil
@@ -238,6 +249,7 @@ func (s *RefServer) refreshRefsLocked(repository *gitRepository) (absent []refli
 	tracker := &repository.refs
 	if tracker.list == nil {
 		tracker.list = s.readRefMirror(repository)
+		repository.loadUnstoredTipsRecord()
 	}
 	names, isAll := tracker.takeChanges()
 	if len(names) == 0 && !isAll {
@@ -252,6 +264,11 @@ func (s *RefServer) refreshRefsLocked(repository *gitRepository) (absent []refli
 		}
 		_, err = s.ingester.listUnreceived(s.jobs.GetContext(), repository, tips, true)
 	}
+	var earlierTips map[string]oid.ID
+	if err == nil {
+		absent = slices.DeleteFunc(slices.Clone(targets), func(ref reflist.Ref) bool { return !isAbsent(ref) })
+		earlierTips, err = s.findEarlierTips(repository, absent)
+	}
 	if err != nil {
 		tracker.markAllChanged()
 		return nil, err
@@ -264,10 +281,12 @@ func (s *RefServer) refreshRefsLocked(repository *gitRepository) (absent []refli
 	for _, target := range targets {
 		previous, _ := tracker.list.Get(target.Name)
 		next := target
-		if isAbsent(target) {
-			absent = append(absent, target)
+		if earlierTip, hasAbsentTip := earlierTips[target.Name]; hasAbsentTip {
 			tracker.markChanged(target.Name)
 			next = previous
+			if !earlierTip.IsZero() {
+				next = reflist.Ref{Name: target.Name, ID: earlierTip}
+			}
 		}
 		if next.ID.IsZero() || isAbsent(next) {
 			next = reflist.Ref{Name: target.Name}

@@ -161,17 +161,28 @@ func (s *RefServer) serveCompleteTip(ctx context.Context, repository *gitReposit
 		tip, isReplaced, err := func() (oid.ID, bool, error) {
 			defer close(ended)
 			defer repository.refs.served.searches.Delete(refName)
-			candidates, err := listCandidateTips(repository.Reader, servableTip, lastServed, acknowledged)
+			isCatchingUp := s.isCatchingUp()
+			candidates, err := listCandidateTips(repository.Reader, servableTip, lastServed, acknowledged, isCatchingUp)
 			if err != nil {
 				return oid.Zero, false, err
 			}
-			tip, err := s.findNewestCompleteTip(ctx, repository, lastServed, candidates)
+			tip := candidates[0]
+			if !isCatchingUp && len(candidates) > 1 {
+				tip, err = s.findNewestCompleteTip(ctx, repository, lastServed, candidates)
+			}
 			return tip, err == nil && repository.refs.served.replaceServed(refName, lastServed, tip), err
 		}()
 		if err != nil || isReplaced {
 			return tip, err
 		}
 	}
+}
+
+// isCatchingUp reports that the replica reaches a majority, and lags too far behind to use it. Its branches
+// then keep moving, and a search after each move would take the CPU that the catch-up needs.
+func (s *RefServer) isCatchingUp() bool {
+	status := s.peers.GetStatus()
+	return status.IsLagging && status.Err == nil
 }
 
 func waitForSearch(ctx context.Context, ended <-chan struct{}) error {
@@ -185,7 +196,8 @@ func waitForSearch(ctx context.Context, ended <-chan struct{}) error {
 }
 
 // listCandidateTips returns, oldest first, the tips that a branch at tip may be served with. The first is the fallback.
-func listCandidateTips(git *gitstore.Reader, tip, lastServed oid.ID, acknowledged []oid.ID) ([]oid.ID, error) {
+// With needsOnlyFallback it may omit the others.
+func listCandidateTips(git *gitstore.Reader, tip, lastServed oid.ID, acknowledged []oid.ID, needsOnlyFallback bool) ([]oid.ID, error) {
 	// required are the commits that tip has, and that lastServed may lack.
 	var required []oid.ID
 	canStay := true
@@ -207,6 +219,9 @@ func listCandidateTips(git *gitstore.Reader, tip, lastServed oid.ID, acknowledge
 		if !isServed || commit == lastServed {
 			required, canStay = append(required, commit), canStay && isServed
 		}
+	}
+	if needsOnlyFallback && canStay {
+		return []oid.ID{lastServed}, nil
 	}
 	candidates := []oid.ID{tip}
 	// After a forced update, no ancestor of tip need ever have been the branch's tip.

@@ -128,6 +128,15 @@ func (h *Handler) forwardRequest(call *exchange, substitute peer.Address) error 
 			h.config.Node.GetStatus().Name, substitute.Name)
 	}
 	defer response.Body.Close()
+	if call.dialect == dialectGit {
+		// After the barrier, the local state has every tip that the peer has listed.
+		if err := h.config.Repo.Evaluator.Database.ReadBarrier(call.ctx); err != nil {
+			return err
+		}
+		if err := h.config.Objects.Git.RecordUnstoredTips(call.ctx, call.repository); err != nil {
+			return err
+		}
+	}
 	maps.Copy(call.Header(), response.Header)
 	call.WriteHeader(response.StatusCode)
 	_, err = io.Copy(flushingWriter{call}, response.Body)

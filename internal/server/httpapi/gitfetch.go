@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/freelist"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -105,6 +106,9 @@ func (h *Handler) uploadPack(call *exchange) error {
 		switch {
 		case request.ListRefs != nil:
 			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.MatchesName, request.ListRefs.NewReply)
+			if diskspace.IsFull(err) {
+				return err // handleOrForward has a peer answer.
+			}
 		case request.Fetch != nil && len(request.Fetch.WantedRefNames) > 0:
 			err = h.serveRefFetch(call, request.Fetch)
 		case request.Fetch != nil:

@@ -1,6 +1,7 @@
 package provisional
 
 import (
+	"cmp"
 	"iter"
 
 	"causal.example/causal/internal/git/gitproto"
@@ -63,6 +64,17 @@ func FindOfficeTips(objects *evaluation.History, refName string, provisionalTip 
 		return committedTip, completeTip, err
 	}
 	return committedTip, provisionalTip, nil
+}
+
+// IsHiddenByProvisionalTip reports whether fetches get provisionalTip instead of committedTip, and so lack commit, which has
+// landed there. An interrupted replay leaves that state, in which the replica cannot acknowledge commit.
+func IsHiddenByProvisionalTip(objects *evaluation.History, commit, committedTip, provisionalTip oid.ID) (bool, error) {
+	if provisionalTip.IsZero() {
+		return false, nil
+	}
+	isReplayed, replayError := objects.IsAncestor(provisionalTip, committedTip)
+	isServed, err := objects.IsAncestor(commit, provisionalTip)
+	return !isReplayed && !isServed, cmp.Or(replayError, err)
 }
 
 // findBaseTips returns, by ref name, the checked commits that the chain rule takes for the tips of the

@@ -14,6 +14,7 @@ import (
 
 // isPushCommitted reports whether the local state shows that all commands of attempt have been applied.
 func (s *Service) isPushCommitted(ctx context.Context, request evaluation.Request, attempt *push.Attempt) (isCommitted bool, err error) {
+	provisionalTips := CollectTips(s.ListOrderedEntries(request.Repository))
 	err = s.readLocally(ctx, request, func(current *evaluation.Session) error {
 		_, objects, err := current.OpenRules(attempt.Incoming)
 		if err != nil {
@@ -29,6 +30,10 @@ func (s *Service) isPushCommitted(ctx context.Context, request evaluation.Reques
 				return err
 			}
 			if isCommitted, err = attempt.IsCommandApplied(current, command, tip); !isCommitted {
+				return err
+			}
+			isHidden, err := IsHiddenByProvisionalTip(objects, command.New, tip, provisionalTips[command.Ref])
+			if isCommitted = !isHidden; isHidden || err != nil {
 				return err
 			}
 		}

@@ -56,13 +56,23 @@ func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, caus
 		if err != nil {
 			return err
 		}
-		committedTip, visibleTip, err := provisional.FindOfficeTips(objects, next.refName, provisional.CollectTips(entries)[next.refName])
+		provisionalTip := provisional.CollectTips(entries)[next.refName]
+		committedTip, visibleTip, err := provisional.FindOfficeTips(objects, next.refName, provisionalTip)
 		if err != nil || visibleTip.IsZero() {
 			return cmp.Or(err, cause)
 		}
-		if revision, err := next.findCommittedRevision(objects, committedTip); err != nil || !revision.IsZero() {
-			next.landing = submitLanding{revision: revision}
+		revision, err := next.findCommittedRevision(objects, committedTip)
+		if err != nil {
 			return err
+		}
+		if !revision.IsZero() {
+			if next.needsRelease(current) {
+				return cause
+			}
+			if isHidden, err := provisional.IsHiddenByProvisionalTip(objects, next.tip, committedTip, provisionalTip); err != nil || !isHidden {
+				next.landing = submitLanding{revision: revision}
+				return err
+			}
 		}
 		if next.landing, err = next.planLanding(objects, rules, visibleTip, next.incoming); err != nil {
 			return err
@@ -82,6 +92,17 @@ func (s *Service) planProvisionalLanding(ctx context.Context, next *submit, caus
 		return nil
 	})
 	return attempt, err
+}
+
+// needsRelease reports whether the option "unlock" of a submit that has landed may have locks to release, which takes a majority.
+func (u *submit) needsRelease(current *evaluation.Session) bool {
+	if _, hasKeptLocks := current.Keys.SubmitBase(u.refName, u.tip).Get(current.View); !hasKeptLocks || !u.options.Unlock {
+		return false
+	}
+	for range current.FilterLocks(api.LockFilter{Owner: u.request.Caller.Name}, "") {
+		return true
+	}
+	return false
 }
 
 // findJournaledRevision sets the revision of a repeated submit to the merge that one of entries has made of it, if any.

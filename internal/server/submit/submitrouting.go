@@ -87,7 +87,14 @@ func (s *Service) RouteSubmit(ctx context.Context, request evaluation.Request, i
 	case reply.IsDeclined:
 		return s.runSubmit(ctx, request, input, options, true)
 	case reply.Refusal == nil:
-		return reply.Messages, nil
+		var pack io.Reader
+		if isRepeatable {
+			pack = openPack()
+		}
+		if err = s.receiveLandedSubmit(ctx, request.Repository, reply.Messages, pack); err == nil {
+			return reply.Messages, nil
+		}
+		// A provisional repetition keeps the commits in this office's tip, and its replay adds nothing.
 	case reply.Refusal.Code == api.CodeNoQuorum && isRepeatable:
 		// The leader is stopping or cut off, which says nothing about this replica.
 		return s.runSubmit(ctx, request, input, options, true)

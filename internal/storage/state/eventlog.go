@@ -56,6 +56,21 @@ func (l EventLog[T]) Scan(view *View, after LogPosition) iter.Seq2[LogPosition, 
 	}
 }
 
+// ScanBackward yields the records of the commands up to lastSequence, newest first.
+func (l EventLog[T]) ScanBackward(view *View, lastSequence uint64) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		expired, _ := l.LastExpired().Get(view)
+		if expired.Sequence > lastSequence {
+			return
+		}
+		for key, found := range view.scanBackward(l.getKey(expired).raw, l.getKey(LogPosition{Sequence: lastSequence + 1}).raw) {
+			if record, ok := decodeItem[T](view, key, found); !ok || !yield(record) {
+				return
+			}
+		}
+	}
+}
+
 // FindBeforeNewest returns the position of the record that exactly count records follow, or zero if there is none.
 func (l EventLog[T]) FindBeforeNewest(view *View, count int) LogPosition {
 	expired, _ := l.LastExpired().Get(view)

@@ -132,6 +132,7 @@ type Replica struct {
 	Address             string
 	IsCutOff, IsLearner atomic.Bool
 	LacksInitialCopy    atomic.Bool
+	IsLagging           atomic.Bool
 	ContactID           atomic.Uint64
 	// BeforePropose, if set, runs once before this replica's next command.
 	BeforePropose atomic.Pointer[func()]
@@ -311,6 +312,7 @@ func (c *Log) newReplica(name string, peers *peertest.Cluster, store *blobstore.
 // GetStatus shows a cut-off replica no peers that it could reach.
 func (r *Replica) GetStatus() consensus.Status {
 	status := consensus.Status{Name: r.Name, ClusterID: r.Cluster.ID.Load(), Leader: "a", HasQuorum: !r.IsCutOff.Load(), IsCaughtUp: true}
+	status.IsLagging = r.IsLagging.Load()
 	for _, replica := range r.Cluster.replicas {
 		member := consensus.Member{Name: replica.Name, Address: replica.Address, Role: replica.Role}
 		isReachable := replica == r || !r.IsCutOff.Load() && !replica.IsCutOff.Load()

@@ -1,0 +1,100 @@
+package gitsync
+
+import (
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/reflist"
+	"causal.example/causal/internal/storage/state"
+)
+
+// A branch whose tip is absent is served at its newest earlier tip that is stored. The push log has those tips, so
+// the result depends neither on when a client last fetched, nor on the age of the ref mirror after a restart.
+
+// maxScannedPushCount bounds the records of the push log that one refresh reads.
+const maxScannedPushCount = 100_000
+
+// tipHistories has, by ref name, the absent tip of a branch, followed by its earlier tips up to one that was stored.
+type tipHistories map[string][]oid.ID
+
+// readTipHistories returns the histories of the branches in absent. It reads only the pushes that known lacks.
+func (s *RefServer) readTipHistories(repository *gitRepository, absent []reflist.Ref, known tipHistories) (tipHistories, error) {
+	if len(absent) == 0 {
+		return nil, nil
+	}
+	histories, remainingCount := tipHistories{}, maxScannedPushCount
+	keys := state.RepositoryKeys(repository.name)
+	err := s.state.Read(func(view *state.View) error {
+		for _, ref := range absent {
+			if !strings.HasPrefix(ref.Name, state.BranchPrefix) || api.IsPrivateBranch(state.GetBranchName(ref.Name)) {
+				continue
+			}
+			history, older := []oid.ID{ref.ID}, known[ref.Name]
+			isKnown := func() bool { return len(older) > 0 && older[0] == history[len(history)-1] }
+			if !isKnown() {
+				for record := range keys.PushLog().ScanBackward(view, keys.Ref(ref.Name).GetVersion(view)) {
+					if remainingCount--; remainingCount < 0 {
+						return nil
+					}
+					if record.Ref != ref.Name || record.After != history[len(history)-1] {
+						continue
+					}
+					if record.Before.IsZero() {
+						break
+					}
+					history = append(history, record.Before)
+					if isKnown() || repository.HasObject(record.Before) {
+						break
+					}
+				}
+			}
+			if isKnown() {
+				history = append(history, older[1:]...)
+			}
+			histories[ref.Name] = history
+		}
+		return nil
+	})
+	return histories, err
+}
+
+// findEarlierTips returns, for the name of each of absent, its newest tip that the store or the outbox has, or oid.Zero.
+// It requires refreshMutex.
+func (s *RefServer) findEarlierTips(repository *gitRepository, absent []reflist.Ref) (tips map[string]oid.ID, err error) {
+	histories, err := s.readTipHistories(repository, absent, repository.refs.histories)
+	if err != nil {
+		return nil, err
+	}
+	repository.refs.histories, tips = histories, make(map[string]oid.ID, len(absent))
+	for _, ref := range absent {
+		tips[ref.Name] = oid.Zero
+		history := histories[ref.Name]
+		if len(history) < 2 {
+			continue
+		}
+		if _, err := s.ingester.listUnreceived(s.jobs.GetContext(), repository, history[1:], true); err != nil {
+			return nil, err
+		}
+		if index := slices.IndexFunc(history, repository.HasObject); index >= 0 {
+			tips[ref.Name], histories[ref.Name] = history[index], history[:index+1]
+		}
+	}
+	return tips, nil
+}
+
+// findNeededTip returns the newest tip of the absent ref that is not lost, or oid.Zero if there is none or it is stored.
+func (r *gitRepository) findNeededTip(ref reflist.Ref, isLost map[oid.ID]bool) oid.ID {
+	if !isLost[ref.ID] {
+		return ref.ID
+	}
+	r.refs.refreshMutex.Lock()
+	history := r.refs.histories[ref.Name]
+	r.refs.refreshMutex.Unlock()
+	index := slices.IndexFunc(history, func(tip oid.ID) bool { return !isLost[tip] })
+	if index < 0 || r.HasObject(history[index]) {
+		return oid.Zero
+	}
+	return history[index]
+}
