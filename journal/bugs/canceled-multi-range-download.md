@@ -9,7 +9,8 @@ unverified ranges of an object that was still arriving. On both routes, two rang
 and only one had the guard for arriving objects. A stored copy was hashed only by a read from offset 0 to the end.
 
 **Fix.** `lfswire.ServeContent` serves both routes. It answers several ranges with the whole object, so that goroutine never starts. For a range of a stored copy it hashes the whole
-copy beside the transfer, and withholds the last read until that has passed. Requests for one object share the hash, which outlives them by 15 s.
+copy beside the transfer, and withholds the last read until that has passed. Requests for one object share the hash, whose success counts for 15 s.
+At first each request extended that time, so a model tester of the fix kept a later corruption unnoticed.
 
 **Rejected.** Hashing before the first byte, or inside the request: a client that resumes near the end of a huge object would time out at every attempt.
 A mutex around the content would have kept multipart replies, but also the goroutine without a recover.
@@ -19,5 +20,5 @@ A mutex around the content would have kept multipart replies, but also the gorou
 **Same mistake.** The other callers of `http.ServeContent` and `ServeFile` pass an `os.File`, which may be closed during a read. **Not done:** the server's own goroutines were
 listed, but not each one audited for a recover. A replica with a full disk still passes on a peer's range from an offset unverified.
 
-**Tests.** `TestSeveralRangesGetTheWholeContent`, `TestNoRangeOfCorruptContentIsComplete`, `TestCorruptSoleCopyIsNeitherDurableNorServedInRanges`.
-The second replaces `TestRangeThatEndsEarlyWaitsForTheLastByte`, whose function moved.
+**Tests.** `TestCallersShareAVerificationOnlyForItsLifetime`, `TestSeveralRangesGetTheWholeContent`, `TestNoRangeOfCorruptContentIsComplete`, `TestCorruptSoleCopyIsNeitherDurableNorServedInRanges`.
+The third replaces `TestRangeThatEndsEarlyWaitsForTheLastByte`, whose function moved.

@@ -62,7 +62,6 @@ type Store struct {
 	directories      *objectdir.Monitor
 	notes            *objectnotes.File
 	peers            *peerset.Set
-	jobs             *background.Runner
 	awaitPending     func(ctx context.Context, repository string, id blobstore.ID)
 	reportCorruption func(repository string, object blobstore.Object)
 
@@ -78,9 +77,9 @@ func NewStore(ctx context.Context, config Config) *Store {
 		name: config.Name, isCache: config.IsCache, previous: config.Previous, records: config.Records,
 		stores: config.Stores, directories: config.Directories, notes: config.Notes, peers: config.Peers,
 		awaitPending: config.AwaitPending, reportCorruption: config.ReportCorruption, copySyncSlot: semaphore.NewWeighted(1),
-		jobs: config.Jobs, verifications: verifications{byKey: map[lfsrecord.Key]*verification{}},
 	}
 	s.damageFilter = &damageFilter{Store: purgeFilter{config.Blobs, config.Records, s.CheckStoreIsExclusive}}
+	s.verifications = verifications{jobs: config.Jobs, read: s.readWholeCopy, byKey: map[lfsrecord.Key]*verification{}}
 	s.spools = &spoolIndex{Store: mountGuard{Store: s.damageFilter, local: s}}
 	s.blobs = s.spools
 	s.recordStoreLocation(ctx)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/server/background"
 	"causal.example/causal/internal/server/lfsrecord"
 	"causal.example/causal/internal/storage/blobstore"
 )
@@ -14,8 +15,8 @@ import (
 const (
 	// ParallelVerificationCount is how many copies one request verifies at a time.
 	ParallelVerificationCount = 4
-	// verificationLifetime is how long a verification outlives its last caller. A client that times out meanwhile and
-	// repeats its request, or that asks for the next range, shares it.
+	// verificationLifetime is how long a verification runs on without a caller, and how long its success counts.
+	// A client that times out meanwhile and repeats its request, or that asks for the next range, shares it.
 	verificationLifetime = 15 * time.Second
 )
 
@@ -29,15 +30,21 @@ type verification struct {
 }
 
 type verifications struct {
+	jobs *background.Runner
+	read func(context.Context, lfsrecord.Key) error
+
 	mutex sync.Mutex
 	byKey map[lfsrecord.Key]*verification
 }
 
 // VerifyLocalLFS hashes the local copy, as a whole download would, so a corrupt one is replaced.
 func (s *Store) VerifyLocalLFS(ctx context.Context, repository string, id blobstore.ID) error {
-	key := lfsrecord.Key{Repository: repository, ID: id}
-	current := s.joinVerification(key)
-	defer time.AfterFunc(verificationLifetime, func() { s.leaveVerification(key, current) })
+	return s.verifications.verifyCopy(ctx, lfsrecord.Key{Repository: repository, ID: id})
+}
+
+func (v *verifications) verifyCopy(ctx context.Context, key lfsrecord.Key) error {
+	current := v.joinVerification(key)
+	defer time.AfterFunc(verificationLifetime, func() { v.leaveVerification(key, current) })
 	select {
 	case <-current.done:
 		return current.err
@@ -46,19 +53,21 @@ func (s *Store) VerifyLocalLFS(ctx context.Context, repository string, id blobst
 	}
 }
 
-func (s *Store) joinVerification(key lfsrecord.Key) *verification {
-	s.verifications.mutex.Lock()
-	defer s.verifications.mutex.Unlock()
-	current := s.verifications.byKey[key]
+func (v *verifications) joinVerification(key lfsrecord.Key) *verification {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	current := v.byKey[key]
 	if current == nil {
-		ctx, cancel := context.WithCancel(s.jobs.GetContext())
+		ctx, cancel := context.WithCancel(v.jobs.GetContext())
 		current = &verification{done: make(chan struct{}), cancel: cancel}
-		s.verifications.byKey[key] = current
-		s.jobs.Spawn(func() {
+		v.byKey[key] = current
+		v.jobs.Spawn(func() {
 			defer close(current.done)
-			current.err = panics.Catch(func() error { return s.readWholeCopy(ctx, key) })
+			current.err = panics.Catch(func() error { return v.read(ctx, key) })
 			if current.err != nil {
-				s.forgetVerification(key, current)
+				v.forgetVerification(key, current)
+			} else {
+				time.AfterFunc(verificationLifetime, func() { v.forgetVerification(key, current) })
 			}
 		})
 	}
@@ -66,25 +75,25 @@ func (s *Store) joinVerification(key lfsrecord.Key) *verification {
 	return current
 }
 
-func (s *Store) leaveVerification(key lfsrecord.Key, current *verification) {
-	s.verifications.mutex.Lock()
-	defer s.verifications.mutex.Unlock()
+func (v *verifications) leaveVerification(key lfsrecord.Key, current *verification) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	current.callerCount--
 	if current.callerCount > 0 {
 		return
 	}
 	current.cancel()
-	if s.verifications.byKey[key] == current {
-		delete(s.verifications.byKey, key)
+	if v.byKey[key] == current {
+		delete(v.byKey, key)
 	}
 }
 
-// forgetVerification makes the next caller read the copy again, since a repair may replace it.
-func (s *Store) forgetVerification(key lfsrecord.Key, failed *verification) {
-	s.verifications.mutex.Lock()
-	defer s.verifications.mutex.Unlock()
-	if s.verifications.byKey[key] == failed {
-		delete(s.verifications.byKey, key)
+// forgetVerification makes the next caller read the copy again, which may have decayed or been repaired.
+func (v *verifications) forgetVerification(key lfsrecord.Key, ended *verification) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.byKey[key] == ended {
+		delete(v.byKey, key)
 	}
 }
 
