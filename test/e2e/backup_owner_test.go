@@ -150,24 +150,24 @@ func TestBackupHasTheHistoryBelowALostTip(t *testing.T) {
 	w.alice.CommitFile("Large.txt", generateText(1<<20)) // The snapshot itself has the recent small packs.
 	w.pushEdit("third draft")
 	intactTip := w.revision
-	admin, damaged, directory := newAdminShell(t, cluster, "a"), t.TempDir(), t.TempDir()
-	runBackup(admin, damaged)
-	intactPacks := listFiles(t, damaged, "git/*/objects/pack/*.pack")
+	admin, replica, directory := newAdminShell(t, cluster, "a"), cluster.GetReplica("a"), t.TempDir()
+	gitDirectory := filepath.Join(replica.DataDirectory, "git")
+	runVerify(t, cluster)
+	require.NoError(t, replica.Stop())
+	admin.Run("cp", "-a", gitDirectory, "old-git")
+	cluster.Restart("a")
 	w.alice.CommitFile("Other.txt", generateText(2<<20))
 	w.pushEdit("fourth draft")
-	runBackup(admin, damaged)
-	for _, path := range listFiles(t, damaged, "git/*/objects/pack/*.pack") {
-		if !slices.Contains(intactPacks, path) {
-			require.NoError(t, os.Remove(path))
-		}
-	}
-	restoreSoleVoter(t, cluster, damaged, "--skip-lost")
-	intactRef := "refs/restored/intact/" + intactTip
-	w.alice.RunGit("push", "origin", ":"+intactRef)
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.RemoveAll(gitDirectory))
+	admin.Run("mv", "old-git", gitDirectory)
+	require.Contains(t, runRecover(t, cluster, "a"), "Absent: Git object "+w.revision)
+	cluster.Restart("a")
 
 	runBackup(admin, directory, "--skip-lost")
 
-	admin.RunGit("--git-dir", filepath.Join(directory, "git", w.Name+".git"), "cat-file", "-e", intactTip)
+	restoreSoleVoter(t, cluster, directory, "--skip-lost")
+	require.Contains(t, w.alice.RunGit("ls-remote", "origin"), "refs/restored/intact/"+intactTip)
 }
 
 func TestBackupMakesItsReplicaRepairACorruptPack(t *testing.T) {
