@@ -18,7 +18,7 @@ Hashing takes seconds for a large asset. Anything that happened meanwhile went i
 | | Check the result of `git commit` only | The bad commit would stay on the branch, and the next submit would push it |
 | | Hold the index lock, and commit a temporary index, as `git commit PATHS` does | Chosen. The result is checked as well, and a hook's edits are copied to the real index |
 | A hook changes the commit | Stop at any change | A formatter would make every submit take two commands |
-| | Stop at a delete, or a path outside the selection | Chosen |
+| | Stop at the delete of an edited file, or a path outside the selection | Chosen |
 | Sparse settings | Compare them | Not needed: they change no staged version, and a file that they remove from disk is a vanished file |
 
 The other committing commands build their commits in the object database, and `applyWrite` already compares `HEAD` and the index under the same locks.

@@ -10,6 +10,10 @@
 where an LFS file may be delayed. If the deletes are not there, as after a partial repair, it takes one replaced asset or two replaced text files.
 A named or staged file is the user's choice, and so is one whose entry has no stat data, which `git reset` leaves. The advice stashes the files, so a needless question destroys nothing.
 
+**A regression.** A model tester showed that one matching file sufficed, so undoing `debug=1`, or adding an empty `__init__.py`, was questioned. One text file now counts only beside
+a file at which Git can have stopped: a missing or truncated one, or a new one that needs a filter. An empty file is no evidence.
+The tester also measured ten times the CPU for `status` with 12,000 refs and a large edit. A file of which only the size is known is now looked up in 256 refs, unless a file is missing.
+
 **Rejected.** A record from the LFS filter or a hook: no hook runs before a checkout, and a switch can stop before its first LFS file.
 Asking about any version that another commit has: undoing an edit by hand gives that, which is why the earlier guard was removed.
 

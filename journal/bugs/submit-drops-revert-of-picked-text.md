@@ -6,8 +6,11 @@
 
 **Cause.** The server refuses that overlap, and the client then merged three ways. A change and its revert are no change for such a merge.
 
-**Fix.** After that merge, the client redoes each change that the submitted commits undo, and applies the revert to the result. If that changes the result or conflicts, it pushes nothing.
+**Fix.** After that merge, the client redoes each change that the submitted commits undo, and applies the revert to the result. If that changes the result, it pushes nothing.
 It prints both choices; the first cherry-picks a commit with just the revert.
+
+**Failed.** The first fix also refused whenever the revert conflicted, so a colleague's unrelated line at the same position stopped a clean merge. A model tester found that,
+and a dropped revert in a renamed file. After a conflict the result must now have most of the lines that the change added, or lack those that it removed. Renames are followed.
 
 **Rejected.** Applying the revert unasked: the colleague may have made the same change independently. Comparing whole files with the merge base: that misses the revert of one line, and refuses an edit of other lines.
 

@@ -262,3 +262,77 @@ func TestScanEndsWithAStagedNameThatStartsWithABackslash(t *testing.T) {
 
 	alice.Run(testcluster.RequireProgram(t, "timeout", "apt-get install coreutils"), "--signal=KILL", "120", "git-causal", "unlock", harbor)
 }
+
+func TestSubmitMergesARevertWithAnUnrelatedLineAtItsPosition(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.CommitFile(notes, seededNotes+"debug\n")
+	alice.CommitFile(notes, seededNotes)
+	bob.submitFiles(map[string]string{notes: seededNotes + "bob\n"})
+
+	alice.runCausal("submit")
+
+	s.expectPushed("main", notes, seededNotes+"bob\n")
+}
+
+func TestSubmitDropsNoRevertAfterALaterChangeOfThePickedFile(t *testing.T) {
+	t.Parallel()
+	for path, command := range map[string]string{"renamed.txt": "git mv notes.txt renamed.txt", notes: "sed -i s/two/bob/ notes.txt"} {
+		t.Run(command, func(t *testing.T) {
+			s := newStudio(t)
+			alice, bob := s.join("alice", "a"), s.join("bob", "a")
+			alice.CommitFile(notes, cheatNotes)
+			alice.CommitFile(notes, seededNotes)
+			bob.CommitFile(notes, cheatNotes)
+			bob.Run("sh", "-c", command+" && git commit --all -m Later && git push")
+
+			refusal := alice.RunExpectingFailure("would drop your revert", "git", "causal", "submit")
+
+			if path == notes { // Adjacent lines conflict, as in Git.
+				alice.RunExpectingFailure("CONFLICT", "sh", "-c", listCures(refusal)[0])
+				return
+			}
+			alice.runCure(refusal)
+			s.expectPushed("main", path, seededNotes)
+		})
+	}
+}
+
+func TestOneTextFileWithTheVersionOfAnotherRefNeedsNoConfirmation(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("tag", "old")
+	alice.CommitFile(readme, "edited\n")
+	alice.CommitFile(notes, "edited\n")
+	alice.RunGit("switch", "--create", "other")
+	alice.CommitFile("Code/__init__.py", "")
+	alice.CommitFile(pier, "pier v0")
+	alice.RunGit("switch", "main")
+	alice.WriteFile(readme, "maps\n")
+	alice.WriteFile("Code/__init__.py", "")
+
+	alice.runCausal("submit", "-m", "Undo an edit")
+
+	s.expectPushed("main", readme, "maps\n")
+}
+
+func TestSubmitAsksAboutOneTextFileBeforeTheFileAtWhichASwitchFailed(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.RunGit("switch", "--create", "wip")
+	alice.CommitFile(notes, "private\n")
+	alice.CommitFile("z.slow", "large\n")
+	alice.RunGit("switch", "main")
+	alice.failSwitch("wip")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
+
+	alice.expectChanges()
+}
+
+func TestSubmitOfAllChangesPushesTheDeleteThatAHookMakes(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	testcluster.WriteProgram(t, alice.GetPath(".git/hooks/pre-commit"), "#!/bin/sh\ngit rm --quiet "+readme+"\n")
+	alice.WriteFile(notes, "edited\n")
+
+	require.Contains(t, alice.runCausal("submit", "-m", "Edit"), "Deleted 1 file: "+readme)
+}

@@ -101,7 +101,7 @@ func listHookEdits(repo *gitrepo.Repository, original *gitindex.Index, indexPath
 }
 
 // acceptHookCommit sets repo.Head to the result of "git commit". It refuses if that is not a child of the
-// planned commit on the planned branch, changes a path outside the selection, or has a delete that plan lacks.
+// planned commit on the planned branch, changes a path outside the selection, or deletes a file that plan edits.
 func acceptHookCommit(ctx context.Context, repo *gitrepo.Repository, plan CommitPlan) error {
 	head, err := repo.Refs.ReadHead(ctx)
 	if err != nil {
@@ -124,8 +124,10 @@ func acceptHookCommit(ctx context.Context, repo *gitrepo.Repository, plan Commit
 	var unplannedPaths []string
 	for _, difference := range differences {
 		file := difference.New
-		if plannedFiles[file.Path] != file && (file.IsAbsent() || !plan.isSelected(file.Path)) {
+		if !plan.isSelected(file.Path) {
 			unplannedPaths = append(unplannedPaths, file.Path)
+		} else if file.IsAbsent() && !plannedFiles[file.Path].IsAbsent() {
+			return refuseHookCommit("A hook replaced your edit of " + refusal.DescribePaths([]string{file.Path}) + " by a delete.")
 		}
 	}
 	if len(unplannedPaths) > 0 {

@@ -1,9 +1,12 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
@@ -12,7 +15,9 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 // RefuseDroppedReverts refuses merged, the merge of commit into tip, if it has a change of text that the commits in tip..commit make and
@@ -30,6 +35,7 @@ func RefuseDroppedReverts(ctx context.Context, repo *gitrepo.Repository, commit,
 	if err != nil {
 		return err
 	}
+	findRenames := sync.OnceValues(func() (map[string]trees.File, error) { return listRenamedFiles(ctx, repo, commit, merged) })
 	var unreverted []trees.File
 	for _, difference := range differences {
 		submitted, result := difference.Old, difference.New
@@ -42,15 +48,21 @@ func RefuseDroppedReverts(ctx context.Context, repo *gitrepo.Repository, commit,
 		if err != nil {
 			return err
 		}
-		if redone.ID == submitted.ID || result.IsAbsent() && !redone.IsAbsent() || !result.IsAbsent() && redone.IsAbsent() {
+		if redone.ID == submitted.ID {
 			continue
 		}
-		// The revert changes nothing in a result that already has it.
-		reverted, isMerged, err := repo.MergeFile(ctx, redone.ID, result, submitted)
+		if result.IsAbsent() && !redone.IsAbsent() {
+			renames, err := findRenames()
+			if err != nil {
+				return err
+			}
+			result = renames[submitted.Path]
+		}
+		hasChange, err := hasUndoneChange(ctx, repo, result, submitted, redone)
 		if err != nil {
 			return err
 		}
-		if !isMerged || reverted.ID != result.ID {
+		if hasChange {
 			unreverted = append(unreverted, redone)
 		}
 	}
@@ -58,6 +70,76 @@ func RefuseDroppedReverts(ctx context.Context, repo *gitrepo.Repository, commit,
 		return nil
 	}
 	return explainDroppedReverts(ctx, repo, commit, unreverted, options)
+}
+
+// listRenamedFiles returns the file of merged that each path of commit has become, by Git's detection of renames.
+func listRenamedFiles(ctx context.Context, repo *gitrepo.Repository, commit, merged oid.ID) (map[string]trees.File, error) {
+	output, err := repo.Git.Read(ctx, "diff-tree", "-r", "-z", "--find-renames", "--diff-filter=R", "--name-status", commit.String(), merged.String())
+	if err != nil {
+		return nil, err
+	}
+	renames := map[string]trees.File{}
+	// A record is the status, the old path and the new one.
+	for fields := gitcli.SplitFields(output); len(fields) >= 3; fields = fields[3:] {
+		if renames[fields[1]], err = repo.Trees.LookUpFile(merged, fields[2]); err != nil {
+			return nil, err
+		}
+	}
+	return renames, nil
+}
+
+// hasUndoneChange reports whether result has the change from submitted to redone, or a part of it.
+func hasUndoneChange(ctx context.Context, repo *gitrepo.Repository, result, submitted, redone trees.File) (bool, error) {
+	if result.IsAbsent() || redone.IsAbsent() {
+		return result.IsAbsent() && redone.IsAbsent(), nil
+	}
+	// The revert changes nothing in a result that already has it.
+	reverted, isMerged, err := repo.MergeFile(ctx, redone.ID, result, submitted)
+	if err != nil || isMerged {
+		return reverted.ID != result.ID, err
+	}
+	// An unrelated edit at the same position conflicts too, so the lines decide.
+	resultCounts, resultError := countLines(repo, result)
+	submittedCounts, submittedError := countLines(repo, submitted)
+	redoneCounts, redoneError := countLines(repo, redone)
+	if err := cmp.Or(resultError, submittedError, redoneError); err != nil {
+		return false, err
+	}
+	addedLines := listExtraLines(redoneCounts, submittedCounts)
+	if len(addedLines) > 0 {
+		return hasMostLines(listExtraLines(resultCounts, submittedCounts), addedLines), nil
+	}
+	return hasMostLines(listExtraLines(submittedCounts, resultCounts), listExtraLines(submittedCounts, redoneCounts)), nil
+}
+
+// countLines returns how often a file has each line that is not blank, without its indentation.
+func countLines(repo *gitrepo.Repository, file trees.File) (map[string]int, error) {
+	counts := map[string]int{}
+	if !file.Mode.IsBlob() {
+		return counts, nil
+	}
+	content, err := repo.Objects.ReadBlob(file.ID)
+	for line := range strings.Lines(string(content)) {
+		counts[strings.TrimSpace(line)]++
+	}
+	delete(counts, "")
+	return counts, err
+}
+
+// listExtraLines returns the lines that counts has more often than baseCounts.
+func listExtraLines(counts, baseCounts map[string]int) (lines []string) {
+	for line, count := range counts {
+		if count > baseCounts[line] {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// hasMostLines reports whether lines has more than half of expectedLines.
+func hasMostLines(lines, expectedLines []string) bool {
+	isExpected := sets.FromSlice(expectedLines)
+	return 2*len(slices.DeleteFunc(lines, func(line string) bool { return !isExpected[line] })) > len(expectedLines)
 }
 
 // listOwnChanges returns what the commits in tip..commit, other than merges, do to the paths of differences, oldest first.

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxProbeSize = 256 << 10
 	// maxProbeCount is the number of files that are looked up in each ref.
 	maxProbeCount = 32
+	// maxSizeProbeRefCount is the number of refs that are searched for a file of which only the size is known.
+	maxSizeProbeRefCount = 256
 	// maxTargetCount is the number of refs that are compared with HEAD.
 	maxTargetCount = 64
 )
@@ -31,7 +34,9 @@ type switchSearch struct {
 	// cone is nil unless the checkout has one.
 	cone pathspec.Cone
 	// changes has the unstaged changes, by path.
-	changes map[string]Change
+	changes        map[string]Change
+	hasMissingFile bool
+	findConversion func(path string) (Conversion, error)
 }
 
 // findInterruptedSwitch returns the paths of changes that have the version of such a target, or a truncated one.
@@ -46,6 +51,7 @@ func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, change
 	for _, change := range changes {
 		if change.IsUnstaged && !change.IsStaged {
 			search.changes[change.Path] = change
+			search.hasMissingFile = search.hasMissingFile || change.IsUnstagedDelete
 		}
 		if search.mayBeWritten(change.Path) && !isNamed(change.Path) {
 			candidatePaths = append(candidatePaths, change.Path)
@@ -59,6 +65,11 @@ func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, change
 	if err != nil {
 		return nil, err
 	}
+	hasher, err := newFileHasher(repo, index, false)
+	if err != nil {
+		return nil, err
+	}
+	search.findConversion = hasher.findConversion
 	search.cone, _ = pathspec.ReadCone(repo) // Without a cone, any new file may be omitted.
 	isWritten := map[string]bool{}
 	for _, target := range targets {
@@ -103,7 +114,7 @@ func (s switchSearch) selectProbes(ctx context.Context, paths []string) ([]Worki
 		ids[position] = file.ID
 	}
 	isLocal := s.repo.Objects.FindPresent(ids)
-	files = slices.DeleteFunc(files, func(file WorkingFile) bool { return !isLocal[file.ID] })
+	files = slices.DeleteFunc(files, func(file WorkingFile) bool { return !isLocal[file.ID] || file.Info.Size() == 0 })
 	files = append(files, largeFiles...)
 	return files[:min(len(files), maxProbeCount)], nil
 }
@@ -122,6 +133,11 @@ func (s switchSearch) listTargets(ctx context.Context, probes []WorkingFile) (ta
 	tips, err := s.repo.Refs.ListIDs(ctx, "refs/")
 	if err != nil {
 		return nil, err
+	}
+	// Each edit of a large file gets here. The local branches come first.
+	hasKnownBlob := slices.ContainsFunc(probes, func(probe WorkingFile) bool { return !probe.ID.IsZero() })
+	if !hasKnownBlob && !s.hasMissingFile {
+		tips = tips[:min(len(tips), maxSizeProbeRefCount)]
 	}
 	matchCounts := map[oid.ID]int{oid.Zero: 0}
 	for _, tip := range append(tips, s.repo.ReadPseudoRef("FETCH_HEAD")) {
@@ -197,10 +213,12 @@ func (s switchSearch) listWrittenPaths(ctx context.Context, target oid.ID) ([]st
 		return nil, err
 	}
 	versions := IndexByPath(progress.reached)
-	var paths, truncatedPaths []string
+	var paths, truncatedPaths, emptyPaths []string
 	replacedCount, hasAsset := 0, false
 	for _, file := range files {
 		switch version := versions[file.Path]; {
+		case file.Info.Size() == 0 && version.ID == object.EmptyBlobID:
+			emptyPaths = append(emptyPaths, file.Path)
 		case file.hasContentOf(s.repo, version.ID):
 			paths = append(paths, file.Path)
 			if file.staged.Mode != 0 {
@@ -211,11 +229,13 @@ func (s switchSearch) listWrittenPaths(ctx context.Context, target oid.ID) ([]st
 			truncatedPaths = append(truncatedPaths, file.Path)
 		}
 	}
-	// The user may have restored the removed files. One text file is then no evidence, since undoing an edit gives the same.
-	if len(paths) == 0 || progress.hasPendingDelete && replacedCount < 2 && !hasAsset {
+	// Undoing an edit gives one text file the version of an older ref, so that alone is no evidence.
+	hasPrefix := len(paths) >= 2 || len(paths) == 1 && (progress.hasFailedFile || len(truncatedPaths) > 0)
+	// The user may have restored the removed files.
+	if (!hasPrefix || progress.hasPendingDelete) && replacedCount < 2 && !hasAsset {
 		return nil, nil
 	}
-	return append(paths, truncatedPaths...), nil
+	return slices.Concat(paths, truncatedPaths, emptyPaths), nil
 }
 
 // switchProgress is how far an update can have come.
@@ -224,6 +244,8 @@ type switchProgress struct {
 	reached []trees.File
 	// isIncomplete reports a file that was not written, and hasPendingDelete one that was not removed.
 	isIncomplete, hasPendingDelete bool
+	// hasFailedFile reports a file at which Git can have stopped: it is absent, and was either removed for its rewrite or needs a filter.
+	hasFailedFile bool
 }
 
 // measureProgress takes the new versions of an update, in the order of their paths.
@@ -246,9 +268,11 @@ func (s switchSearch) measureProgress(versions []trees.File) (progress switchPro
 			}
 		case isChanged:
 			progress.isIncomplete = true
+			progress.hasFailedFile = progress.hasFailedFile || !isStopped
 		case entry.Mode == 0 && (s.repo.IsOnDisk(version.Path) || s.isOutsideCheckout(version.Path)): // A written file can be ignored.
 		default:
 			progress.isIncomplete = true
+			progress.hasFailedFile = progress.hasFailedFile || !isStopped && entry.Mode == 0 && s.needsFilter(version)
 			isStopped = isStopped || !s.isPointer(version)
 		}
 	}
@@ -258,6 +282,11 @@ func (s switchSearch) measureProgress(versions []trees.File) (progress switchPro
 // isOutsideCheckout reports whether a sparse checkout may omit a new file at path.
 func (s switchSearch) isOutsideCheckout(path string) bool {
 	return IsSparse(s.repo) && (s.cone == nil || !s.cone.HasFile(path))
+}
+
+func (s switchSearch) needsFilter(version trees.File) bool {
+	conversion, err := s.findConversion(version.Path)
+	return err != nil || conversion == customConversion || s.isPointer(version)
 }
 
 func (s switchSearch) isPointer(version trees.File) bool {

@@ -142,7 +142,7 @@ func (s *submitter) applyCommit(ctx context.Context, plan checkout.CommitPlan, m
 	return checkout.ExplainError(checkout.CommitChanges(ctx, s.repo, plan, message, startUpload))
 }
 
-// storeLikelyEdits stores the named files, or without selectors the locked ones, so that the scan does not
+// storeLikelyEdits stores the named files, and the selected locked ones, so that the scan does not
 // read a large one that staging must read again. Staging reports any error.
 func (s *submitter) storeLikelyEdits(ctx context.Context, selectors []pathspec.Selector) {
 	var paths []string
@@ -151,11 +151,12 @@ func (s *submitter) storeLikelyEdits(ctx context.Context, selectors []pathspec.S
 			paths = append(paths, selector.Path)
 		}
 	}
-	if len(selectors) == 0 {
+	if len(paths) == 0 || len(paths) < len(selectors) {
 		held, _ := lockset.ReadHeldLocks(s.repo, s.server, s.store)
-		paths = slices.Collect(maps.Values(held))
+		filter := pathspec.NewFilter(selectors)
+		paths = append(paths, slices.DeleteFunc(slices.Collect(maps.Values(held)), func(path string) bool { return !filter.Match(path) })...)
 	}
-	snapshot.StoreLFSContent(ctx, s.repo, paths)
+	snapshot.StoreLFSContent(ctx, s.repo, sliceutil.ListDistinct(paths))
 }
 
 // refuseIncompleteSelection refuses paths that select one half of an uncommitted move, or a directory without the delete of the file that it has replaced.
