@@ -6,6 +6,6 @@
 
 **Cause.** Git objects were synced, and LFS objects were not.
 
-**Fix.** A working file is synced before it gets its name in the store. That costs one `fsync` per changed asset, up to 16 at once. Downloads need none, since the server has them.
+**Fix.** A working file is synced before it gets its name in the store. That costs one `fsync` per changed asset, up to 16 at once. For downloads, see [the later bug](client-power-loss.md).
 
 **Test.** `TestObjectGetsItsNameOnlyAfterASyncOfAllBytes`.
