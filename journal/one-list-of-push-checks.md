@@ -18,15 +18,15 @@ a provisional push, a provisional submit and a replay.
 | | `-o land=COMMIT` (chosen) | It names the commit. The refusal lists all marked commits, and prints the option |
 | A rebased copy | The client records its copies | Stock `git rebase` records nothing |
 | | Equal content | A rebase that merges lines changes it |
-| | Author, author time, subject and one common path (chosen) | It is a guess, which can only refuse, and the refusal has a way through. A cherry-pick of another author's commit is marked by id only. The mark ends when the commit or a copy is published |
+| | Author, author time, subject and one common path (chosen) | It is a guess, and its refusal has a way through. A cherry-pick of another author's commit is marked by id only. If a branch has a commit of that identity too, only a change that the diverged commit alone makes shows a copy |
 | A diverged merge | Exempt, as before | A denied merge of two accepted branches has no other marked commit |
 | | Marked, unless it has no change of its own and the branch has its other parents (chosen) | |
 
 ## Cost
 
-A push with new commits has one more key in its read set, which only a diverged or copied replay rewrites. Once a repository has had one, each new commit costs two more point reads.
+A push with new commits has one more key in its read set, which only a diverged or copied replay rewrites. Once a repository has had one, each new commit costs one more point read. A commit with a marked identity also searches the branches back to its author time, up to 50,000 commits.
 The new records are keys that an earlier release never reads, and the journal's new field is optional, so no format version changes.
 
 ## What remains
 
-A rescue branch may save a marked commit, which is accepted from then on. A later merge of that branch is not refused. A copy with another subject or author is not recognized.
+A marked commit is accepted once any branch has it: a rescue branch, or a branch of its own pusher. Another user's push of it to `main` is then not refused. A copy with another subject or author is not recognized.

@@ -11,7 +11,17 @@ import (
 const (
 	unauthorizedCauseSuffix = "pushed provisionally without valid access."
 	bothSidesCauseSuffix    = "One may be an amend of the other."
+	foreignCauseSuffix      = "Its history has another user's diverged commit."
 )
+
+// AddForeignCommitCause returns the cause of diverged, whose history has another user's diverged commit. No push takes
+// that history whole, so the usual advice is replaced, unless it omits that commit already.
+func AddForeignCommitCause(diverged api.DivergedRef) string {
+	if diverged.IsRewritten || strings.HasSuffix(diverged.Cause, unauthorizedCauseSuffix) {
+		return diverged.Cause
+	}
+	return diverged.Cause + " " + foreignCauseSuffix
+}
 
 // DescribeDiverged tells its author how to land a provisional push that could not
 // be replayed. The commands work whether or not the clone has the push's commits.
@@ -22,6 +32,9 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	switch {
 	case strings.HasSuffix(diverged.Cause, unauthorizedCauseSuffix):
 		advice = "Push them again from a clone that has them. The refusal names the rebase that omits that commit.\n" +
+			"Once yours have landed, dismiss this:  git push %[4]s :%[3]s"
+	case strings.HasSuffix(diverged.Cause, foreignCauseSuffix):
+		advice = "Unless yours have landed, push them again from a clone that has them. The refusal names the commands that omit that commit.\n" +
 			"Once yours have landed, dismiss this:  git push %[4]s :%[3]s"
 	case diverged.IsRewritten && diverged.BaseRevision != "" && !diverged.IsBranchAbsent:
 		advice = "Do not merge them: that could bring back commits that were removed from the branch.\n" +

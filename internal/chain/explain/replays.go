@@ -58,7 +58,7 @@ type DivergedCommit struct{ Revision, Pusher string }
 
 // RefuseDivergedCommits refuses a push whose tip has commits, which are other users' and listed oldest first.
 // Each is one of tips, or an ancestor of one.
-func RefuseDivergedCommits(commits []DivergedCommit, tips []oid.ID, repair CopyRepair) error {
+func RefuseDivergedCommits(commits []DivergedCommit, tips []oid.ID, refName string, repair CopyRepair) error {
 	var descriptions []string
 	for _, commit := range commits {
 		descriptions = append(descriptions, fmt.Sprintf("%.12s of %s", commit.Revision, FormatName(commit.Pusher)))
@@ -68,13 +68,17 @@ func RefuseDivergedCommits(commits []DivergedCommit, tips []oid.ID, repair CopyR
 	if len(commits) > 1 {
 		fmt.Fprintf(&message, "The same holds for: %s\n", FormatList(descriptions[1:]))
 	}
+	precondition := ""
+	if repair.Branch != "" {
+		precondition = "pull and then "
+	}
 	fmt.Fprintf(&message, "Note the id of HEAD, because edits made in your merge commits are not repeated.\n"+
 		"Repeat your other commits without it, then push again:  %s\n"+
-		"Or, to publish that work on purpose, pull and then run:  git push", repair.formatCommand())
+		"Or, to publish that work on purpose, %srun:  git push", repair.formatCommand(), precondition)
 	for _, tip := range tips {
 		fmt.Fprintf(&message, " -o %s=%s", api.PushOptionLand, tip)
 	}
-	return api.Refusef(api.CodeConflict, "%s", message.String())
+	return api.Refusef(api.CodeConflict, "%s origin %s", message.String(), QuotePaths("HEAD:"+refName))
 }
 
 // RefuseCopyWithOriginal refuses a push whose tip has both originalRevision and copyRevision, which the server made of it.

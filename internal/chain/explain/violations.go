@@ -108,7 +108,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeConflict, nil,
 			fmt.Sprintf("%s and its sidecars have a later edit, which builds on the one to retract.", FormatName(filekey.GetGroupPath(violation.Path))),
 			DescribeLink(link),
-			advice.NewRemedy("Retract that edit first", BuildRetractCommand(RetractCommand{Revision: link.Revision, Paths: []string{violation.Path}})))
+			advice.NewRemedy("Retract that edit first", BuildRetractCommand(RetractCommand{Revision: link.Revision, Paths: []string{violation.MissingPath}})))
 	default:
 		return refuseBranchViolation(violation)
 	}

@@ -191,7 +191,7 @@ func (r *retraction) voidLinks(key filekey.Key, retract chain.Retract) (chain.Fi
 		}
 	}
 	if later := r.findKeptLaterLink(key); violation.Cause == "" && later != nil {
-		violation = chain.Violation{Cause: chain.CauseBuiltUpon, Link: later}
+		violation = chain.Violation{Cause: chain.CauseBuiltUpon, Link: &later.link, MissingPath: later.path}
 	}
 	if violation.Cause != "" {
 		violation.Path, violation.OtherPath = fileChain.Record.Path, r.partnerPaths[key]

@@ -19,13 +19,14 @@ type unlandedEdits struct {
 type keyedLink struct {
 	id   chain.LinkID
 	link chain.Link
+	path string
 }
 
 // findKeptLaterLink returns a link of the group of key that builds on a selected link of key and stays live, or nil.
-func (r *retraction) findKeptLaterLink(key filekey.Key) *chain.Link {
+func (r *retraction) findKeptLaterLink(key filekey.Key) *keyedLink {
 	for _, later := range r.laterLinks[key] {
 		if !r.links.Contains(later.id) {
-			return &later.link
+			return &later
 		}
 	}
 	return nil
@@ -104,7 +105,7 @@ func (r *retraction) listDependentLinks(fileChain *chain.FileChain, voided chain
 			if link.Revision == voided.Revision || r.isSelectable(id.Key, link) {
 				dependents = append(dependents, id)
 			} else {
-				r.laterLinks[fileChain.File.Key] = append(r.laterLinks[fileChain.File.Key], keyedLink{id, link})
+				r.laterLinks[fileChain.File.Key] = append(r.laterLinks[fileChain.File.Key], keyedLink{id, link, edits.chain.Record.Path})
 			}
 		}
 	}

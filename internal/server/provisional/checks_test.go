@@ -229,11 +229,12 @@ func TestDivergedCommitInAnotherUsersReplayNeedsAChoiceByName(t *testing.T) {
 	f.PushFiles("main", f.base, repotest.ContentsByPath{"config.txt": "alice\n"})
 	f.replayJournal()
 	require.Len(t, f.listDivergedRefs("bob"), 1)
+	require.Equal(t, []string{"git push origin :" + f.listDivergedRefs("bob")[0].Ref}, repotest.ListAdvisedCommands(f.listDivergedRefs("bob")[0]))
 	choice := api.PushOptionLand + "=" + diverged.String()
 
 	err := f.pushRef("bob", topicRef, oid.Zero, topicTip)
 	require.ErrorContains(t, err, fmt.Sprintf("would publish commit %.12s of carol", diverged))
-	require.ErrorContains(t, err, "git push -o "+choice)
+	require.ErrorContains(t, err, "git push -o "+choice+" origin HEAD:"+topicRef)
 	require.Equal(t, api.CodeInvalid, api.GetCode(f.pushRef("bob", topicRef, oid.Zero, topicTip, choice[:20])))
 	require.Error(t, f.pushRef("bob", topicRef, oid.Zero, topicTip, api.PushOptionLand+"="+f.base.String()))
 

@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/overlay"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
@@ -294,6 +295,13 @@ func keepDiverged(
 		}
 		if err := push.MarkDivergedCommits(objects, commits); err != nil {
 			return nil, err
+		}
+		hasForeignCommit, err := push.HasForeignDivergedCommit(objects, rules, update.NewTip)
+		if err != nil {
+			return nil, err
+		}
+		if hasForeignCommit {
+			diverged.Cause = explain.AddForeignCommitCause(diverged)
 		}
 		current.Keys.DivergedRef(entry.User, name).Put(current.Txn, diverged)
 		current.Keys.DivergedBranch(entry.User, diverged.Branch).Put(current.Txn, state.Marker{})

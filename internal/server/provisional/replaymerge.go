@@ -85,6 +85,9 @@ func (r *updateReplay) buildTip() (newTip oid.ID, isCopy bool, err error) {
 	if tip == update.OldTip && !isRewritten {
 		return update.NewTip, false, nil
 	}
+	if tip.IsZero() && !isRewritten && update.NewBranchScope != "" {
+		return oid.Zero, false, api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")
+	}
 	if tip.IsZero() {
 		return oid.Zero, false, refuseRewrittenBranch(update)
 	}

@@ -95,9 +95,6 @@ func (p *Attempt) Evaluate(s *evaluation.Session) error {
 	if err := p.replacePrivateBranch(s, objects.Git); err != nil {
 		return err
 	}
-	if err := p.unmarkPublishedCommits(objects); err != nil {
-		return err
-	}
 	WritePlan(s, p.Plan)
 	RecordPushers(s, p.Plan.NewCommits, p.Options)
 	if p.Plan.ChangesAttributes {

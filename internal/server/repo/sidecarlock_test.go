@@ -168,7 +168,22 @@ func TestRetractOfAMoveNamesTheLaterEditOfItsSidecar(t *testing.T) {
 	err := retract(assetPath, "")
 
 	require.Equal(t, api.CodeConflict, api.GetCode(err), err)
-	require.ErrorContains(t, err, "git causal retract --revision "+edit.String()+" --reason abandoned Knight.png")
-	require.NoError(t, retract("Knight.png", edit.String()))
+	require.ErrorContains(t, err, "git causal retract --revision "+edit.String()+" --reason abandoned Knight.png.meta")
+	require.NoError(t, retract("Knight.png.meta", edit.String()))
 	require.NoError(t, retract(assetPath, ""))
+}
+
+func TestKnownIssueReadOfAnotherPathKeepsAnUnreportedLock(t *testing.T) {
+	t.Parallel()
+	replica, _ := repotest.StartSeededReplica(t, repotest.ContentsByPath{assetPath: "\x00", "Tree.png": "\x00"})
+	grant := lockUnreported(replica, []string{assetPath}, []string{assetPath})
+	// The grant counts as that of another replica.
+	require.NoError(t, replica.Evaluator.RewriteMarkers(t.Context(), state.RepositoryKeys(repotest.Repository).LastGrant("alice", "b")))
+	_, _, err := replica.Locks.CheckFiles(t.Context(), repotest.NewRequest("alice"), api.CheckRequest{Branch: "main", Paths: []string{"Tree.png"}})
+	require.NoError(t, err)
+
+	_, err = replica.Database.Update(t.Context(), grant.WithdrawLocks)
+
+	testcluster.FailIfFixed(t, err == nil, "the lock was withdrawn")
+	require.ErrorIs(t, err, state.ErrAbandoned)
 }

@@ -39,8 +39,8 @@ func (r RepositoryKeys) SubmitBase(refName string, commit oid.ID) Key[oid.ID] {
 // DivergedCommit identifies the copies of a commit of a diverged push.
 type DivergedCommit struct {
 	Pusher string `cbor:"1,keyasint"`
-	// PathHashes has the CRC-32 of paths that the commit changes.
-	PathHashes []uint32 `cbor:"2,keyasint"`
+	// Changes maps the CRC-32 of a path that the commit changes to a hash of its added and removed lines.
+	Changes map[uint32]uint32 `cbor:"3,keyasint"`
 }
 
 // DivergedCommits names the records for identity, which is a text of the fields that a rebase keeps.
