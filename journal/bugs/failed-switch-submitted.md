@@ -14,6 +14,9 @@ A named or staged file is the user's choice, and so is one whose entry has no st
 a file at which Git can have stopped: a missing or truncated one, or a new one that needs a filter. An empty file is no evidence.
 The tester also measured ten times the CPU for `status` with 12,000 refs and a large edit. A file of which only the size is known is now looked up in 256 refs, unless a file is missing.
 
+**A gap.** The same tester showed that a pull after the failed switch hid the prefix, and that a fetch moved the only ref of the target. The files that differ from `ORIG_HEAD` are now skipped,
+a replaced asset counts wherever it is in the order, and the last 16 commits of a ref are targets too, unless `HEAD` descends from them. After several pulls, text alone can still go unnoticed.
+
 **Rejected.** A record from the LFS filter or a hook: no hook runs before a checkout, and a switch can stop before its first LFS file.
 Asking about any version that another commit has: undoing an edit by hand gives that, which is why the earlier guard was removed.
 

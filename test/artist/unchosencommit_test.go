@@ -126,6 +126,24 @@ func TestSubmitAsksAboutTheFilesOfAFailedStockSwitch(t *testing.T) {
 	}, "true", "git restore landed.txt")
 }
 
+func TestSubmitAsksAboutAFailedSwitchAfterAPullThatAlsoMovesItsTarget(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	bob.RunGit("switch", "--create", "wip")
+	bob.submitFiles(map[string]string{notes: "unfinished\n", "z.slow": "large\n"})
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("fetch", "origin", "wip:refs/remotes/origin/wip")
+	alice.failSwitch("wip")
+	bob.submitFiles(map[string]string{notes: "later\n"})
+	bob.RunGit("switch", "main")
+	bob.submitFiles(map[string]string{readme: "pulled\n"})
+	alice.Run("sh", "-c", "git fetch origin wip:refs/remotes/origin/wip && git pull")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
+
+	alice.expectChanges()
+}
+
 func TestUndoOfAnEditThatAnOlderBranchLacksNeedsNoConfirmation(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/sets"
 )
 
 const (
@@ -19,8 +20,10 @@ const (
 	maxProbeSize = 256 << 10
 	// maxProbeCount is the number of files that are looked up in each ref.
 	maxProbeCount = 32
-	// maxSizeProbeRefCount is the number of refs that are searched for a file of which only the size is known.
-	maxSizeProbeRefCount = 256
+	// maxCostlyRefCount is the number of refs that are searched for a file of which only the size is known, or with their ancestors.
+	maxCostlyRefCount = 256
+	// maxFormerTipDepth is the number of those ancestors.
+	maxFormerTipDepth = 16
 	// maxTargetCount is the number of refs that are compared with HEAD.
 	maxTargetCount = 64
 )
@@ -36,6 +39,8 @@ type switchSearch struct {
 	// changes has the unstaged changes, by path.
 	changes        map[string]Change
 	hasMissingFile bool
+	// isPulled has the paths that the last pull or merge has changed. They say nothing about a switch that preceded it.
+	isPulled       map[string]bool
 	findConversion func(path string) (Conversion, error)
 }
 
@@ -65,8 +70,14 @@ func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, change
 	if err != nil {
 		return nil, err
 	}
+	if len(targets) == 0 {
+		return nil, nil
+	}
 	hasher, err := newFileHasher(repo, index, false)
 	if err != nil {
+		return nil, err
+	}
+	if search.isPulled, err = search.findPulledPaths(); err != nil {
 		return nil, err
 	}
 	search.findConversion = hasher.findConversion
@@ -82,6 +93,16 @@ func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, change
 		}
 	}
 	return isWritten, nil
+}
+
+// findPulledPaths returns the differences from ORIG_HEAD to HEAD.
+func (s switchSearch) findPulledPaths() (map[string]bool, error) {
+	root := s.findLocalRoot(s.repo.ReadPseudoRef("ORIG_HEAD"))
+	if root.IsZero() {
+		return nil, nil
+	}
+	paths, err := s.repo.Trees.ListDifferentPaths(root, s.repo.Head)
+	return sets.FromSlice(paths), err
 }
 
 // mayBeWritten reports a present file with an unstaged change. An entry without stat data is one that the user has unstaged.
@@ -128,39 +149,85 @@ func (s switchSearch) hashReadableFiles(ctx context.Context, paths []string) ([]
 	return slices.DeleteFunc(files, func(file WorkingFile) bool { return file.err != nil || file.IsAbsent() }), err
 }
 
-// listTargets returns the root trees of the refs that may have the version of one of probes, those with the most first. It fetches no tree.
+// listTargets returns the root trees of the commits that may have the version of one of probes, those with the most first. It fetches no tree.
 func (s switchSearch) listTargets(ctx context.Context, probes []WorkingFile) (targets []oid.ID, _ error) {
-	tips, err := s.repo.Refs.ListIDs(ctx, "refs/")
+	tips, err := s.listTips(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Each edit of a large file gets here. The local branches come first.
-	hasKnownBlob := slices.ContainsFunc(probes, func(probe WorkingFile) bool { return !probe.ID.IsZero() })
-	if !hasKnownBlob && !s.hasMissingFile {
-		tips = tips[:min(len(tips), maxSizeProbeRefCount)]
+	commits := tips
+	if slices.ContainsFunc(probes, func(probe WorkingFile) bool { return !probe.ID.IsZero() }) {
+		commits = slices.Concat(tips, s.listFormerTips(tips[:min(len(tips), maxCostlyRefCount)]))
+	} else if !s.hasMissingFile { // Each edit of a large file gets here.
+		commits = tips[:min(len(tips), maxCostlyRefCount)]
 	}
 	matchCounts := map[oid.ID]int{oid.Zero: 0}
-	for _, tip := range append(tips, s.repo.ReadPseudoRef("FETCH_HEAD")) {
-		root := s.findLocalRoot(tip)
+	for position, commit := range commits {
+		root := s.findLocalRoot(commit)
 		if _, isVisited := matchCounts[root]; isVisited {
 			continue
 		}
-		matchCounts[root] = 0
-		for _, probe := range probes {
-			version, err := s.repo.Trees.LookUpExact(root, probe.Path)
-			if err != nil {
-				return nil, err
-			}
-			if s.mayHaveVersion(probe, version) {
-				matchCounts[root]++
+		if matchCounts[root], err = s.countMatches(root, probes); err != nil {
+			return nil, err
+		}
+		if matchCounts[root] == 0 {
+			continue
+		}
+		// An undo gives the versions of the branch's own history. An ancestry that cannot be read shows no such undo.
+		if position >= len(tips) {
+			if isOwn, _ := s.repo.Ancestry.IsAncestor(commit, s.repo.Head); isOwn {
+				continue
 			}
 		}
-		if matchCounts[root] > 0 {
-			targets = append(targets, root)
-		}
+		targets = append(targets, root)
 	}
 	slices.SortStableFunc(targets, func(left, right oid.ID) int { return matchCounts[right] - matchCounts[left] })
 	return targets[:min(len(targets), maxTargetCount)], nil
+}
+
+// listTips returns FETCH_HEAD, the local branches, and the other refs that a user can switch to.
+func (s switchSearch) listTips(ctx context.Context) ([]oid.ID, error) {
+	tips := []oid.ID{s.repo.ReadPseudoRef("FETCH_HEAD")}
+	for _, prefix := range []string{"refs/heads/", "refs/remotes/", "refs/tags/"} {
+		ids, err := s.repo.Refs.ListIDs(ctx, prefix)
+		if err != nil {
+			return nil, err
+		}
+		tips = append(tips, ids...)
+	}
+	return tips, nil
+}
+
+// listFormerTips returns the nearest first-parent ancestors of tips that the clone has, since a fetch may have moved the target's ref.
+func (s switchSearch) listFormerTips(tips []oid.ID) (commits []oid.ID) {
+	isListed := sets.FromSlice(tips)
+	for _, id := range tips {
+		for depth := 0; depth < maxFormerTipDepth && !id.IsZero() && s.repo.Objects.Has(id); depth++ {
+			commit, err := s.repo.Objects.ReadCommit(id)
+			if err != nil { // A tag can name any object.
+				break
+			}
+			if id = gitrepo.GetFirst(commit.Parents); isListed[id] {
+				break
+			}
+			isListed[id] = true
+			commits = append(commits, id)
+		}
+	}
+	return commits
+}
+
+func (s switchSearch) countMatches(root oid.ID, probes []WorkingFile) (matchCount int, _ error) {
+	for _, probe := range probes {
+		version, err := s.repo.Trees.LookUpExact(root, probe.Path)
+		if err != nil {
+			return 0, err
+		}
+		if s.mayHaveVersion(probe, version) {
+			matchCount++
+		}
+	}
+	return matchCount, nil
 }
 
 // findLocalRoot returns zero unless tip names a commit whose tree the clone has.
@@ -208,22 +275,27 @@ func (s switchSearch) listWrittenPaths(ctx context.Context, target oid.ID) ([]st
 	if err != nil || !progress.isIncomplete {
 		return nil, err
 	}
-	files, err := s.hashReadableFiles(ctx, ListFilePaths(progress.reached))
+	files, err := s.hashReadableFiles(ctx, ListFilePaths(progress.changed))
 	if err != nil {
 		return nil, err
 	}
-	versions := IndexByPath(progress.reached)
+	versions := IndexByPath(progress.changed)
+	// Later pulls and commits can hide the prefix, and no editor gives an asset the exact bytes of another commit.
+	hasAsset := slices.ContainsFunc(files, func(file WorkingFile) bool {
+		version := versions[file.Path]
+		return file.staged.Mode != 0 && file.hasContentOf(s.repo, version.ID) && (s.isPointer(version) || IsBinaryOnDisk(s.repo, file.Path))
+	})
 	var paths, truncatedPaths, emptyPaths []string
-	replacedCount, hasAsset := 0, false
+	replacedCount := 0
 	for _, file := range files {
 		switch version := versions[file.Path]; {
+		case !hasAsset && !progress.isInPrefix[file.Path]:
 		case file.Info.Size() == 0 && version.ID == object.EmptyBlobID:
 			emptyPaths = append(emptyPaths, file.Path)
 		case file.hasContentOf(s.repo, version.ID):
 			paths = append(paths, file.Path)
 			if file.staged.Mode != 0 {
 				replacedCount++
-				hasAsset = hasAsset || IsBinaryOnDisk(s.repo, file.Path) || s.isPointer(version)
 			}
 		case s.isTruncated(file, version):
 			truncatedPaths = append(truncatedPaths, file.Path)
@@ -240,8 +312,10 @@ func (s switchSearch) listWrittenPaths(ctx context.Context, target oid.ID) ([]st
 
 // switchProgress is how far an update can have come.
 type switchProgress struct {
-	// reached has the new version of each changed working file that precedes the first file that was certainly not written.
-	reached []trees.File
+	// changed has the new version of each changed working file.
+	changed []trees.File
+	// isInPrefix has those that precede the first file that was not written.
+	isInPrefix map[string]bool
 	// isIncomplete reports a file that was not written, and hasPendingDelete one that was not removed.
 	isIncomplete, hasPendingDelete bool
 	// hasFailedFile reports a file at which Git can have stopped: it is absent, and was either removed for its rewrite or needs a filter.
@@ -250,6 +324,7 @@ type switchProgress struct {
 
 // measureProgress takes the new versions of an update, in the order of their paths.
 func (s switchSearch) measureProgress(versions []trees.File) (progress switchProgress, _ error) {
+	progress.isInPrefix = map[string]bool{}
 	isStopped := false
 	for _, version := range versions {
 		entry, err := s.index.LookUp(version.Path, s.repo.Objects.ReadTree)
@@ -258,13 +333,14 @@ func (s switchSearch) measureProgress(versions []trees.File) (progress switchPro
 		}
 		change, isChanged := s.changes[version.Path]
 		switch {
-		case entry.SkipWorktree || GetFile(entry) == version:
+		case entry.SkipWorktree || GetFile(entry) == version || !isChanged && s.isPulled[version.Path]:
 		case version.IsAbsent():
 			progress.hasPendingDelete = progress.hasPendingDelete || !isChanged && entry.Mode.IsBlob()
 		case !version.Mode.IsBlob():
 		case isChanged && !change.IsUnstagedDelete:
-			if !isStopped && s.mayBeWritten(version.Path) {
-				progress.reached = append(progress.reached, version)
+			if s.mayBeWritten(version.Path) {
+				progress.changed = append(progress.changed, version)
+				progress.isInPrefix[version.Path] = !isStopped
 			}
 		case isChanged:
 			progress.isIncomplete = true
