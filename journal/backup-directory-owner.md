@@ -17,6 +17,8 @@ A directory of an earlier release has no record. It goes to a cluster that desce
 every unrelated cluster starts in epoch 1. If that cluster was restored since, it may be a trial, so it deletes nothing without the flag.
 
 **Wrong guess.** The first version recorded such a cluster before it refused the deletion, so a refused backup locked the real cluster out.
+It also chose a snapshot by its epoch alone, and a model tester restored a replaced pilot cluster, whose epoch was 1 too. `--replace-cluster` now records
+the sequence numbers of those snapshots (`TestRestoreTakesNoSnapshotOfAReplacedClusterWithMoreCommands`).
 
 **Limits.** A trial that takes over the real cluster's host and URL counts as its replacement. So does `recover --lost` on a copy of a data directory.
 The other cluster's next backup then fails and names the flag.

@@ -20,27 +20,28 @@ func TestCertificateExpiresWithItsIssuerAndWaitsForItsStart(t *testing.T) {
 	key, err := x509.MarshalPKCS8PrivateKey(private)
 	require.NoError(t, err)
 	now, path := time.Now(), filepath.Join(t.TempDir(), "chain.pem")
+	getTime := func(hourCount int) time.Time { return now.Add(time.Duration(hourCount) * time.Hour) }
 	// Each element of validities has the start and the end of one certificate, in hours from now.
-	writeChain := func(validities ...[2]time.Duration) {
+	writeChain := func(validities ...[2]int) {
 		content := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
 		for _, hours := range validities {
-			template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: now.Add(hours[0] * time.Hour), NotAfter: now.Add(hours[1] * time.Hour)}
+			template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: getTime(hours[0]), NotAfter: getTime(hours[1])}
 			encoded, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 			require.NoError(t, err)
 			content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
 		}
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	writeChain([2]time.Duration{-2, 2}, [2]time.Duration{-2, 3})
+	writeChain([2]int{-2, 2}, [2]int{-2, 3})
 	source, err := openCertificateSource(path, path)
 	require.NoError(t, err)
 	require.False(t, source.isExpired())
 
-	writeChain([2]time.Duration{1, 5})
+	writeChain([2]int{1, 5})
 	_, err = source.reload()
 	require.ErrorContains(t, err, "is not valid before")
 
-	writeChain([2]time.Duration{-2, 2}, [2]time.Duration{-2, -1})
+	writeChain([2]int{-2, 2}, [2]int{-2, -1})
 	_, err = source.reload()
 	require.NoError(t, err)
 	require.True(t, source.isExpired())

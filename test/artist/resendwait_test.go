@@ -104,6 +104,30 @@ func TestResendWaitsForAnEarlierPushAndForALock(t *testing.T) {
 	s.expectLocks()
 }
 
+func TestResendKeepsARevivedLockOfAnEditThatWasNeverPushed(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	paths := []string{harbor, docks, crate}
+	lock := append([]string{"lock"}, paths...)
+	alice.runCausal(lock...)
+	restore := s.createBackup()
+	for _, path := range paths {
+		alice.WriteFile(path, "first edit of "+path)
+	}
+	alice.runCausal("submit", "-m", "Edit three assets")
+	alice.runCausal(lock...)
+	alice.CommitFile(harbor, "committed")
+	alice.WriteFile(docks, "stashed")
+	alice.RunGit("stash")
+	alice.WriteFile(crate, "uncommitted")
+	restore()
+
+	alice.runCausal("resend")
+
+	s.expectPushed("main", harbor, "first edit of "+harbor)
+	s.expectLocks(docks+":alice", harbor+":alice", crate+":alice")
+}
+
 func TestResendKeepsTheMergeOfASubmitWithoutARecordedOldTip(t *testing.T) {
 	s := startSingleReplicaStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")

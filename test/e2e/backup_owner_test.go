@@ -94,6 +94,23 @@ func TestBackupDirectoryRefusesEveryClusterButItsOwner(t *testing.T) {
 	w.requireIntact("a")
 }
 
+func TestRestoreTakesNoSnapshotOfAReplacedClusterWithMoreCommands(t *testing.T) {
+	t.Parallel()
+	pilot, directory := testcluster.Start(t, testcluster.Options{VoterCount: 1}), t.TempDir()
+	for range 40 {
+		pilot.NewRepository()
+	}
+	runBackup(newAdminShell(t, pilot, "a"), directory)
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	admin := newAdminShell(t, cluster, "a")
+	runBackup(admin, directory, "--replace-cluster")
+	cluster.NewRepository()
+	latest := runBackup(admin, directory)
+	wipeReplicas(t, cluster)
+
+	require.Contains(t, admin.Run("causald", "restore", directory, "--config", cluster.GetReplica("a").ConfigPath), latest)
+}
+
 func TestRestoreTakesTheLatestStateWhateverItsName(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})

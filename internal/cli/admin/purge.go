@@ -61,11 +61,12 @@ func printUses(command *cobra.Command, targets []api.PurgeTarget) error {
 		addRow := func(use, location, path string) {
 			rows = append(rows, []string{target.OID[:min(len(target.OID), digestDisplayLength)], formatBytes(target.Size), use, location, path})
 		}
-		if target.WasPurged {
+		switch {
+		case target.WasPurged:
 			addRow("already purged", "-", "-")
-		} else if target.IsUnknown {
+		case target.IsUnknown:
 			addRow("unknown", "-", "-")
-		} else if target.UseCount == 0 {
+		case target.UseCount == 0:
 			addRow("at no tip", "-", "-")
 		}
 		for _, use := range target.Uses {

@@ -36,6 +36,8 @@ type ownerRecord struct {
 	Epoch     uint64 `json:"epoch"`
 	// Endpoints are those at which the cluster has answered a backup, oldest first.
 	Endpoints []endpoint `json:"endpoints"`
+	// ForeignSequences are those of the snapshots that a replaced cluster has left in Epoch. Unrelated clusters share epoch 1.
+	ForeignSequences []uint64 `json:"foreign_sequences,omitempty"`
 	// IsUnconfirmed marks a restored cluster that has adopted a directory without a record. It may be a trial.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
@@ -90,8 +92,10 @@ func (c candidate) claimDirectory(ctx context.Context, root string, lfs blobstor
 	owner, err := readOwner(root)
 	switch {
 	case err != nil:
+	case replacesCluster && slices.Contains(c.clusterIDs, owner.ClusterID):
+		owner.IsUnconfirmed = false
 	case replacesCluster:
-		owner = ownerRecord{}
+		owner, err = c.buildReplacement(root)
 	case owner.ClusterID == "" || len(c.clusterIDs) == 0:
 		owner.IsUnconfirmed, err = c.compareWithSnapshots(root)
 	default:
@@ -103,10 +107,25 @@ func (c candidate) claimDirectory(ctx context.Context, root string, lfs blobstor
 	if err != nil || len(c.clusterIDs) == 0 {
 		return err
 	}
+	owner.ForeignSequences = slices.DeleteFunc(owner.ForeignSequences, func(sequence uint64) bool {
+		return owner.Epoch != c.position.Epoch || sequence == c.position.Sequence
+	})
 	owner.Format, owner.ClusterID, owner.Epoch = ownerFormat, c.clusterIDs[len(c.clusterIDs)-1], c.position.Epoch
 	owner.Endpoints = slices.DeleteFunc(owner.Endpoints, func(known endpoint) bool { return known == c.endpoint })
 	owner.Endpoints = append(owner.Endpoints[max(0, len(owner.Endpoints)+1-maxEndpointCount):], c.endpoint)
 	return writeOwner(root, owner)
+}
+
+// buildReplacement returns a record that has nothing of the earlier owner of root, and disowns its snapshots.
+func (c candidate) buildReplacement(root string) (ownerRecord, error) {
+	owner := ownerRecord{Epoch: c.position.Epoch}
+	files, err := readSnapshotFiles(root)
+	for _, file := range files {
+		if file.Epoch == owner.Epoch {
+			owner.ForeignSequences = append(owner.ForeignSequences, file.Sequence)
+		}
+	}
+	return owner, err
 }
 
 // checkSuccession accepts owner itself, a cluster that was recovered from it, and a restore of it that answers in its place.

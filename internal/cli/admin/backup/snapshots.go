@@ -98,7 +98,7 @@ func selectSnapshot(root, name string) (selected string, unverified []snapshotFi
 	}
 	unverified = files
 	for _, file := range files {
-		if file.err == nil && file.Epoch == owner.Epoch {
+		if file.err == nil && file.Epoch == owner.Epoch && !slices.Contains(owner.ForeignSequences, file.Sequence) {
 			latest, unverified = file, nil
 		}
 	}

@@ -40,23 +40,9 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 	if err != nil {
 		return err
 	}
-	isKept := func(commit history.CommitSummary) bool {
-		return !r.options.Discards && (work.IsOwn[commit.ID] || isMerged[commit.ID] || r.options.IncludesOthers)
-	}
-	kept := slices.DeleteFunc(slices.Clone(work.Commits), func(commit history.CommitSummary) bool { return !isKept(commit) })
-	omitted := slices.DeleteFunc(slices.Clone(work.Commits), isKept)
+	kept, omitted := r.splitCommits(work, isMerged)
 	if r.waitsForOthers(work) {
-		for _, follower := range followers[work.Branch] {
-			oldTip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
-			if err == nil && !tip.IsZero() {
-				_, err = r.planOmission(ctx, follower, oldTip, tip, omitted)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		r.describeWait(work, omitted)
-		return nil
+		return r.reportWait(ctx, work, followers[work.Branch], tip, omitted)
 	}
 	hasKeptWork := len(kept) > 0 || (!work.LostTip.IsZero() && !r.options.Discards)
 	if hasKeptWork && len(followers[work.Branch]) == 0 {
@@ -100,6 +86,18 @@ func (r *resender) keepLocally(ctx context.Context, work lostwork.MissingWork) e
 			lostwork.FormatAuthors(foreign), explain.FormatName(work.Branch), len(foreign), archivedRef))
 	}
 	return err
+}
+
+// splitCommits returns the commits of work that become unpushed work, and the others. isMerged is from findMergedCommits.
+func (r *resender) splitCommits(work lostwork.MissingWork, isMerged map[oid.ID]bool) (kept, omitted []history.CommitSummary) {
+	for _, commit := range work.Commits {
+		if !r.options.Discards && (work.IsOwn[commit.ID] || isMerged[commit.ID] || r.options.IncludesOthers) {
+			kept = append(kept, commit)
+		} else {
+			omitted = append(omitted, commit)
+		}
+	}
+	return kept, omitted
 }
 
 // findMergedCommits returns the commits that another branch of the server has, and that a merge of the user's has brought into

@@ -7,15 +7,18 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/history"
 	"causal.example/causal/internal/cli/user/localstate"
 	"causal.example/causal/internal/cli/user/lostwork"
 	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/git/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // releaseRevivedLocks releases those of the locks with ids whose files missing changes. The clone had released them before
-// the restore, and they would refuse another user's resend. A file with an uncommitted change keeps its lock.
+// the restore, and they would refuse another user's resend. A file with an edit that was never pushed keeps its lock.
 func (s *sender) releaseRevivedLocks(ctx context.Context, ids []string, missing []lostwork.MissingWork) error {
 	if len(ids) == 0 {
 		return nil
@@ -30,11 +33,11 @@ func (s *sender) releaseRevivedLocks(ctx context.Context, ids []string, missing 
 			isReleased[getGroupKey(path)] = true
 		}
 	}
-	modified, err := s.repo.Git.Read(ctx, "diff", "--name-only", "--no-renames", "--no-relative", "-z", "HEAD")
+	modified, err := s.listNeverPushedPaths(ctx, missing)
 	if err != nil {
 		return err
 	}
-	for path := range strings.SplitSeq(modified, "\x00") {
+	for _, path := range modified {
 		delete(isReleased, getGroupKey(path))
 	}
 	ledger, err := s.store.ReadLedger()
@@ -57,6 +60,44 @@ func (s *sender) releaseRevivedLocks(ctx context.Context, ids []string, missing 
 	}
 	// The user may work under the others from now on.
 	return s.store.UpdatePushRecord(func(record *localstate.PushRecord) { record.RevivedLockIDs = nil })
+}
+
+// listNeverPushedPaths returns the files with an uncommitted or stashed change, or one in an unpushed commit that missing lacks.
+func (s *sender) listNeverPushedPaths(ctx context.Context, missing []lostwork.MissingWork) ([]string, error) {
+	uncommitted, err := s.repo.Git.Read(ctx, "diff", "--name-only", "--no-renames", "--no-relative", "-z", "HEAD")
+	if err != nil {
+		return nil, err
+	}
+	branchTips, err := s.repo.Git.Read(ctx, "rev-parse", "--branches")
+	if err != nil {
+		return nil, err
+	}
+	stashes, err := s.repo.Git.Read(ctx, "stash", "list", "--format=%H")
+	if err != nil {
+		return nil, err
+	}
+	tips, err := oid.ParseEach(strings.Fields(branchTips + " " + stashes))
+	if err != nil {
+		return nil, err
+	}
+	pushedTips, err := s.repo.ListPushedTips(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lostTips := sliceutil.MapSlice(missing, func(work lostwork.MissingWork) oid.ID { return work.Commit })
+	commits, err := s.repo.Ancestry.ListCommits(tips, slices.Concat(pushedTips, lostTips))
+	if err != nil {
+		return nil, err
+	}
+	paths := strings.Split(uncommitted, "\x00")
+	for _, commit := range commits {
+		differences, err := s.repo.DiffWithFirstParent(commit)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, trees.ListPaths(differences)...)
+	}
+	return paths, nil
 }
 
 func getGroupKey(path string) filekey.Key { return filekey.FromPath(filekey.GetGroupPath(path)) }

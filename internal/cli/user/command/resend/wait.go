@@ -48,8 +48,18 @@ func (r *resender) waitsForOthers(work lostwork.MissingWork) bool {
 	return r.isWaiting[work.Branch] && !hasManualStep && !r.options.SkipsWait && !r.options.IncludesOthers
 }
 
-// describeWait adds the causes and commands of work, which waitsForOthers. omitted are the other users' commits in it.
-func (r *resender) describeWait(work lostwork.MissingWork, omitted []history.CommitSummary) {
+// reportWait adds the cause and commands of work, which waitsForOthers. omitted are the other users' commits in it.
+// It refuses if one of followers could not be copied onto tip without those.
+func (r *resender) reportWait(ctx context.Context, work lostwork.MissingWork, followers []string, tip oid.ID, omitted []history.CommitSummary) error {
+	for _, follower := range followers {
+		oldTip, err := r.repo.ResolveCommit(ctx, api.BranchRefPrefix+follower)
+		if err == nil && !tip.IsZero() {
+			_, err = r.planOmission(ctx, follower, oldTip, tip, omitted)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	lines := advice.Message{fmt.Sprintf("Your push to %s is not repeated yet, because %s.", explain.FormatName(work.Branch), r.obstacles[work.Branch])}
 	if foreign := lostwork.SelectNonMerges(omitted); len(foreign) > 0 {
 		lines = append(lines, fmt.Sprintf("Commits of %s that are still missing from %s: %d",
@@ -58,6 +68,7 @@ func (r *resender) describeWait(work lostwork.MissingWork, omitted []history.Com
 	r.addRemaining(append(lines,
 		advice.NewRemedy("Repeat the command after the others have resent", advice.Run("git causal resend")),
 		advice.NewRemedy("Or stop waiting, and make your commits unpushed work", advice.Run("git causal resend --no-wait")))...)
+	return nil
 }
 
 // isTemporaryRefusal reports whether another user's resend or unlock can end a refusal with code.
