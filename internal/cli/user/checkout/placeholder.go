@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/internal/cli/user/gitrepo"
 	"causal.example/causal/internal/cli/user/gitrepo/trees"
 	"causal.example/causal/internal/cli/user/lfsfiles"
+	"causal.example/causal/internal/cli/user/lfsstore"
 	"causal.example/causal/internal/cli/user/snapshot"
 )
 
@@ -15,7 +16,12 @@ import (
 // It returns an *UnfilteredError if that leaves one of them a placeholder.
 func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []lfsfiles.PointerFile) ([]string, error) {
 	var replaced []trees.File
+	states := snapshot.FileStates{}
 	for _, file := range files {
+		// An extension also encodes a placeholder, so the write cannot recognize it by its blob.
+		if lfsstore.HasExtensions(repo.Config) {
+			snapshot.AddFileStates(repo, states, file.Path)
+		}
 		if lfsfiles.GetLFSStore(repo).HasObject(file.Pointer) && snapshot.IsPlaceholder(repo, file.File) {
 			replaced = append(replaced, file.File)
 		}
@@ -29,6 +35,7 @@ func ReplacePlaceholders(ctx context.Context, repo *gitrepo.Repository, files []
 		return nil, err
 	}
 	write := treeWrite{files: replaced, needsContent: true}
+	write.stored.Snapshot = states
 	for position, file := range replaced {
 		if staged[position].ID == file.ID {
 			write.entries = append(write.entries, snapshot.NewEntry(staged[position]))
