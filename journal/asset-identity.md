@@ -15,7 +15,9 @@ The existing plan check covers only the unmergeable files of a merge, a sync or 
 
 **Wrong guess.** The first version refused the commit that moves a sidecar after its asset. `TestCarryTakesASidecarReplacedInALaterCommit` showed that.
 
-**Cost.** A submit without a changed sidecar does one more comparison of trees. Otherwise it reads both versions of each sidecar that the user changed.
-Three existing tests build such a commit on purpose, and now pass `--overwrite-guids`.
+**Gaps.** A model tester of the first version moved an asset and left its sidecar unchanged, changed a directory's GUID, and saw `status` call a refused commit safe. All three are covered now.
 
-**Limits.** A copy of an untouched sidecar passes, and so does a stock `git push`.
+**Cost.** A submit without a changed sidecar or a move does one more comparison of trees. Otherwise it reads both versions of each sidecar that the user changed.
+The existing tests that build such a commit on purpose now pass `--overwrite-guids`.
+
+**Limits.** A copy of an untouched sidecar passes, and so does a stock `git push`. `status` does not judge an uncommitted change of a GUID.

@@ -56,6 +56,10 @@ func TestSubmitAsksBeforeAnAssetLosesOrSharesItsGUID(t *testing.T) {
 			alice.RunGit("mv", stonePath, "Art/Pebble.mat")
 			alice.RunGit("rm", stonePath+sidecarSuffix)
 		}, "has moved without the GUID"},
+		"move that leaves the sidecar": {func(alice artist) { alice.RunGit("mv", stonePath, "Art/Pebble.mat") }, "has moved without the GUID"},
+		"another GUID of a directory": {func(alice artist) {
+			alice.WriteFile("Art.meta", formatSimilarSidecar("other", 1))
+		}, "loses the GUID"},
 		"move to two paths": {func(alice artist) {
 			alice.renameOnDisk(stonePath, "Art/Pebble.mat", "", sidecarSuffix)
 			alice.WriteFile("Art/Gravel.mat", "gravel\n")
@@ -86,6 +90,7 @@ func TestSubmitAsksBeforeAnAssetLosesOrSharesItsGUID(t *testing.T) {
 				refusal := alice.expectRefusal(exitLocalEdits, "submit", "-m", "Change the assets")
 				require.Contains(t, refusal, test.expectedText)
 				require.Equal(t, oldTip, alice.GetRevision("origin/main"))
+				require.Contains(t, alice.runCausal("--json", "status"), `"safe_to_push":false`)
 				cures := listCures(refusal)
 				alice.Run("sh", "-c", cures[len(cures)-1])
 			}

@@ -23,7 +23,7 @@ func pushMoveWithoutSidecar(t *testing.T, destination string) (alice, bob artist
 	alice.RunGit("switch", "-c", "props")
 	alice.runCausal("lock", docks, destination)
 	alice.RunGit("mv", "--force", docks, destination)
-	alice.runCausal("submit", "-m", "Move the asset")
+	alice.runCausal("submit", "--overwrite-guids", "-m", "Move the asset")
 	return alice, bob
 }
 

@@ -5,11 +5,16 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/advice"
+	"causal.example/causal/internal/cli/user/changeset"
 	"causal.example/causal/internal/cli/user/commandline"
+	"causal.example/causal/internal/cli/user/filestate"
 	"causal.example/causal/internal/cli/user/gitrepo"
+	"causal.example/causal/internal/cli/user/notice"
+	"causal.example/causal/internal/cli/user/pathspec"
 	"causal.example/causal/internal/cli/user/refusal"
 	"causal.example/causal/internal/cli/user/sliceutil"
 	"causal.example/causal/internal/cli/user/snapshot"
+	"causal.example/causal/internal/git/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -44,6 +49,27 @@ func RefuseIdentityChanges(ctx context.Context, repo *gitrepo.Repository, commit
 	}
 	options.OverwriteGUIDs = true
 	return advice.Refuse(refusal.CodeLocalEdits, append(lines, advice.NewRemedy("Or publish this change of GUIDs", options.BuildCommand())))
+}
+
+// MarkIdentityChanges corrects the reports of the committed changes that RefuseIdentityChanges refuses.
+func MarkIdentityChanges(ctx context.Context, repo *gitrepo.Repository, reporter notice.Reporter, reports []filestate.FileReport) error {
+	isUnpushed := func(report filestate.FileReport) bool { return report.Change == changeset.ChangeUnpushed }
+	if repo.SharedBase.IsZero() || !slices.ContainsFunc(reports, isUnpushed) {
+		return nil
+	}
+	changes, err := snapshot.FindIdentityChanges(ctx, repo, repo.SharedBase, repo.Head)
+	if err != nil || changes.IsEmpty() {
+		return err
+	}
+	paths := sliceutil.ListDistinct(slices.Concat(changes.Replaced, changes.Abandoned, changes.Repeated))
+	isAffected := pathspec.MatchFiles(sliceutil.MapSlice(paths, filekey.GetGroupPath))
+	for index, report := range reports {
+		if isUnpushed(report) && isAffected(filekey.GetGroupPath(report.Path)) {
+			reports[index].IsSafeToPush = false
+		}
+	}
+	notice.NotifyInfo(reporter, "Your commits lose or repeat the GUID of "+refusal.DescribePaths(paths)+", so a submit will ask about it.")
+	return nil
 }
 
 // buildSidecarRestore returns the commands that commit the base revision's version of paths, and repeat the submit of options.

@@ -47,7 +47,7 @@ type identityCheck struct {
 // An asset that changes together with its GUID is a new one.
 func FindIdentityChanges(ctx context.Context, repo *gitrepo.Repository, base, commit oid.ID) (IdentityChanges, error) {
 	differences, err := repo.Trees.Diff(base, commit)
-	if err != nil || !slices.ContainsFunc(differences, isSidecarDifference) {
+	if err != nil {
 		return IdentityChanges{}, err
 	}
 	check := identityCheck{
@@ -59,19 +59,60 @@ func FindIdentityChanges(ctx context.Context, repo *gitrepo.Repository, base, co
 			check.createdPaths[difference.New.ID] = append(check.createdPaths[difference.New.ID], difference.New.Path)
 		}
 	}
-	sidecars, err := check.selectOwnSidecars(differences)
-	if err != nil {
+	differences = slices.DeleteFunc(differences, func(difference trees.Difference) bool {
+		isMoved := difference.New.IsAbsent() && len(check.createdPaths[difference.Old.ID]) > 0
+		return !isSidecarDifference(difference) && !isMoved
+	})
+	if len(differences) == 0 {
+		return IdentityChanges{}, nil
+	}
+	if differences, err = check.selectOwnDifferences(differences); err != nil {
 		return IdentityChanges{}, err
 	}
-	return check.compareSidecars(sidecars)
+	var sidecars, movedFiles []trees.Difference
+	for _, difference := range differences {
+		if isSidecarDifference(difference) {
+			sidecars = append(sidecars, difference)
+		} else {
+			movedFiles = append(movedFiles, difference)
+		}
+	}
+	changes, err := check.compareSidecars(sidecars)
+	if err != nil {
+		return changes, err
+	}
+	return changes, check.addRemainingSidecars(movedFiles, &changes)
+}
+
+// addRemainingSidecars adds to changes the unchanged sidecars at the old paths of movedFiles, if those have moved without a GUID.
+func (c *identityCheck) addRemainingSidecars(movedFiles []trees.Difference, changes *IdentityChanges) error {
+	for _, moved := range movedFiles {
+		sidecars, err := c.repo.Trees.ListSidecars(c.commit, moved.Old.Path)
+		if err != nil {
+			return err
+		}
+		for _, sidecar := range sidecars {
+			old, err := c.repo.Trees.LookUpFile(c.base, sidecar.Path)
+			if err != nil {
+				return err
+			}
+			if old.ID != sidecar.ID {
+				continue
+			}
+			if err := c.checkMovedOwner(sidecar.Path, moved.Old, ReadGUID(c.ctx, c.repo, sidecar), changes); err != nil {
+				return err
+			}
+		}
+	}
+	return c.ctx.Err()
 }
 
 func isSidecarDifference(difference trees.Difference) bool {
 	return plans.CanHaveGUID(difference.New.Path)
 }
 
-// selectOwnSidecars omits the versions that a carry or a merge has taken from another branch. It sets c.mergeParents.
-func (c *identityCheck) selectOwnSidecars(differences []trees.Difference) ([]trees.Difference, error) {
+// selectOwnDifferences omits the versions that a carry or a merge has taken from another branch. It sets c.mergeParents.
+func (c *identityCheck) selectOwnDifferences(differences []trees.Difference) ([]trees.Difference, error) {
 	own, err := ListOwnDifferences(c.ctx, c.repo, c.commit)
 	if err != nil {
 		return nil, err
@@ -84,7 +125,6 @@ func (c *identityCheck) selectOwnSidecars(differences []trees.Difference) ([]tre
 	for _, difference := range own {
 		isOwn[difference.New.Path] = true
 	}
-	differences = slices.DeleteFunc(differences, func(difference trees.Difference) bool { return !isSidecarDifference(difference) })
 	for _, merge := range merges {
 		parents, err := c.repo.Ancestry.ListParents(merge)
 		if err != nil {
@@ -159,30 +199,45 @@ func (c *identityCheck) checkLostGUID(sidecarPath, guid string, changes *Identit
 		return nil
 	}
 	for _, successor := range c.pathsByGUID[guid] {
-		owner, err := c.repo.Trees.LookUpFile(c.commit, filekey.GetGroupPath(successor))
+		owner, err := c.repo.Trees.LookUpEntry(c.commit, filekey.GetGroupPath(successor))
 		if err != nil || !owner.IsAbsent() {
 			return err
 		}
 	}
 	ownerPath := filekey.GetGroupPath(sidecarPath)
-	owners, err := c.repo.Trees.LookUpVersions(ownerPath, c.base, c.commit)
-	if err != nil || owners[0].IsAbsent() {
+	oldOwner, err := c.repo.Trees.LookUpEntry(c.base, ownerPath)
+	if err != nil || oldOwner.IsAbsent() {
 		return err
 	}
-	if !owners[1].IsAbsent() {
-		hasGUID, err := c.hasGUID(ownerPath)
-		if !hasGUID || owners[0].ID == owners[1].ID {
-			changes.Replaced = append(changes.Replaced, sidecarPath)
+	newOwner, err := c.repo.Trees.LookUpEntry(c.commit, ownerPath)
+	if err != nil {
+		return err
+	}
+	if newOwner.IsAbsent() {
+		return c.checkMovedOwner(sidecarPath, oldOwner, guid, changes)
+	}
+	hasGUID, err := c.hasGUID(ownerPath)
+	if !hasGUID || oldOwner.ID == newOwner.ID {
+		changes.Replaced = append(changes.Replaced, sidecarPath)
+	}
+	return err
+}
+
+// checkMovedOwner adds sidecarPath, which had guid, to changes if the bytes of its deleted owner are at a new path without guid.
+func (c *identityCheck) checkMovedOwner(sidecarPath string, owner trees.File, guid string, changes *IdentityChanges) error {
+	if guid == "" || len(c.pathsByGUID[guid]) > 0 {
+		return nil
+	}
+	for _, newPath := range c.createdPaths[owner.ID] {
+		if filekey.FromPath(newPath) == filekey.FromPath(owner.Path) {
+			return nil // Only its spelling has changed.
 		}
-		return err
-	}
-	for _, newPath := range c.createdPaths[owners[0].ID] {
 		hasGUID, err := c.hasGUID(newPath)
 		if err != nil {
 			return err
 		}
 		// A file with another name and a GUID of its own is a duplicate.
-		if !hasGUID || path.Base(newPath) == path.Base(ownerPath) {
+		if !hasGUID || path.Base(newPath) == path.Base(owner.Path) {
 			changes.Abandoned = append(changes.Abandoned, sidecarPath)
 			break
 		}

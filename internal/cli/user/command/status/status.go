@@ -166,6 +166,7 @@ func (i *inspector) correctReports(ctx context.Context, result *Result, changes 
 		func() error { return guard.MarkCorruptions(ctx, i.repo, i.reporter, changes, result.Files) },
 		func() (err error) { result.Taken, err = i.listTakenFiles(ctx, *result, changes, arguments); return err },
 		func() error { return i.markUnchosenEdits(ctx, result) },
+		func() error { return guard.MarkIdentityChanges(ctx, i.repo, i.reporter, result.Files) },
 		func() error { return guard.MarkIgnoredSidecars(ctx, i.repo, i.reporter, changes, result.Files) },
 		func() error { return guard.MarkPlaceholders(ctx, i.repo, result.Files) },
 		func() error {
