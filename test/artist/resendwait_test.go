@@ -128,6 +128,27 @@ func TestResendKeepsARevivedLockOfAnEditThatWasNeverPushed(t *testing.T) {
 	s.expectLocks(docks+":alice", harbor+":alice", crate+":alice")
 }
 
+func TestResendsAroundAReleaseCutNeedNoOrder(t *testing.T) {
+	s, restore := startRestorableStudio(t)
+	alice, bob, carol := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a"), s.joinWithClone("carol", "a")
+	mainTip := alice.edit(harbor, "harbor v1")
+	carol.RunGit("pull")
+	carol.runCausal("scope", "create", "release")
+	carol.RunGit("fetch")
+	carol.RunGit("switch", "release")
+	carol.edit(crate, "crate for the release")
+	bob.RunGit("fetch")
+	bob.RunGit("switch", "-c", "hotfix", "--no-track", "origin/release")
+	hotfixTip := bob.edit(docks, "docks v1")
+	restore()
+
+	require.Contains(t, bob.runCausal("resend"), "its scope is missing")
+	resendUntilDone([]artist{carol, alice, bob})
+
+	require.Equal(t, []string{mainTip, hotfixTip}, []string{s.getTip("main"), s.getTip("hotfix")})
+	s.expectLocks()
+}
+
 func TestResendKeepsTheMergeOfASubmitWithoutARecordedOldTip(t *testing.T) {
 	s := startSingleReplicaStudio(t)
 	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
@@ -157,9 +178,22 @@ func TestResendKeepsTheMergeOfASubmitWithoutARecordedOldTip(t *testing.T) {
 }
 
 func TestResendUploadsNoObjectWhosePurgeWasRepeatedAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	for _, hasColleague := range []bool{false, true} {
+		t.Run(fmt.Sprint("colleague ", hasColleague), func(t *testing.T) { testResendOfPurgedVersion(t, hasColleague) })
+	}
+}
+
+// testResendOfPurgedVersion has a colleague push between the purged version and its replacement, if hasColleague is set.
+func testResendOfPurgedVersion(t *testing.T, hasColleague bool) {
 	s, restore := startRestorableStudio(t)
 	alice := s.joinWithClone("alice", "a")
 	alice.edit(harbor, "leaked")
+	if hasColleague {
+		bob := s.joinWithClone("bob", "a")
+		bob.CommitFile(notes, "bob\n")
+		bob.RunGit("push")
+	}
 	tip := alice.edit(harbor, "replacement")
 	restore()
 	leaked := client.HashObject([]byte("leaked"))
@@ -167,7 +201,9 @@ func TestResendUploadsNoObjectWhosePurgeWasRepeatedAfterTheRestore(t *testing.T)
 	admin.Environment = append(admin.Environment, "CAUSAL_SERVER="+s.cluster.GetReplica("a").URL, "CAUSAL_TOKEN="+s.cluster.Tokens["admin"])
 	require.Contains(t, admin.Run("causald", "purge", s.Name, leaked.OID, "--reason", "leak"), "has never had")
 
-	alice.runCausal("resend")
+	if output := alice.runCausal("resend"); hasColleague {
+		alice.runCure(output)
+	}
 
 	require.Equal(t, tip, s.getTip("main"))
 	require.ErrorContains(t, s.NewClient("bob", "a").DownloadObject(t.Context(), leaked, new(strings.Builder)), "purged")

@@ -108,16 +108,19 @@ func hasMajority(survivor *consensus.Survivor, reports []PeerReport) bool {
 	return caughtUpCount > voterCount/2
 }
 
-// checkPeers fails if reports show that no recovery is needed, or that survivor is not the best replica for it.
-func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
+// checkPeers fails if reports show that no recovery is needed, or that survivor, called name, is not the best replica for it.
+func checkPeers(survivor *consensus.Survivor, name string, reports []PeerReport) error {
 	if hasMajority(survivor, reports) {
 		return errors.New("the other replicas have a majority, so there is nothing to recover: " +
 			"start this replica, which rejoins or logs why it cannot")
 	}
+	// A peer that was down meanwhile knows only of the removal.
+	wasAddedAgain := slices.Contains(survivor.Table.GetRemovedNames(), name) &&
+		slices.ContainsFunc(survivor.ListMembers(), func(member consensus.Member) bool { return member.Name == name })
 	best := PeerReport{LogStatus: LogStatus{LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm}}
 	for _, report := range reports {
 		switch {
-		case report.HasRemovedCaller():
+		case report.HasRemovedCaller() && !wasAddedAgain:
 			return fmt.Errorf("nothing was changed, because this replica was removed from the cluster of replica %s, which has a later log: "+
 				"if that cluster has lost its majority, run this command there", report.Name)
 		case report.LastIndex == 0 || survivor.HasReplaced(report.ClusterID):

@@ -120,7 +120,7 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm, LastWrittenAt: survivor.LastWrittenAt,
 		Peers: askPeers(ctx, j.network, addSeeds(previous, j.Settings.Peer.GetSeeds())), Members: replaceVoters(previous, j.Voters),
 	}
-	if err := errors.Join(ctx.Err(), checkPeers(survivor, j.report.Peers)); err != nil || j.IsDryRun {
+	if err := errors.Join(ctx.Err(), checkPeers(survivor, j.Settings.Name, j.report.Peers)); err != nil || j.IsDryRun {
 		return err
 	}
 	if err := checkLostVoters(previous, j.report, j.LostNames); err != nil {

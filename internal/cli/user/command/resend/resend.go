@@ -34,6 +34,9 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// codeLostScope is the refusal of a branch whose scope another branch must create again. It never leaves this package.
+const codeLostScope api.Code = "lost_scope"
+
 // sender repeats lost pushes.
 type sender struct {
 	repo     *gitrepo.Repository
@@ -248,13 +251,25 @@ func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, 
 		r.setObstacle(branch, "neither this clone nor the server has a version of "+refusal.SummarizePaths(absentPaths), hasForeignCommits)
 		return err
 	}
-	err = r.pushUnderLocks(ctx, update, oldTip)
+	paths, err := history.ListPathsChangedByUnpushed(ctx, r.repo, update.NewTip)
+	if err != nil {
+		return err
+	}
+	err = r.pushUnderLocks(ctx, update, oldTip, paths)
+	if api.GetCode(err) == api.CodeNoLock && !oldTip.IsZero() {
+		// A commit that only another scope has again is still an edit in this one.
+		if paths, err = r.listCommitPaths([]oid.ID{update.NewTip}, []oid.ID{oldTip}); err == nil {
+			err = r.pushUnderLocks(ctx, update, oldTip, paths)
+		}
+	}
 	switch code := api.GetCode(err); code {
 	case api.CodeRefMoved:
 		delete(r.serverTips, branch)
 	case api.CodePurged:
 		r.purgedUpdates[branch] = update
-		r.setObstacle(branch, "an admin has purged a version that it has", false)
+		r.setObstacle(branch, "an admin has purged a version that it has", true)
+	case codeLostScope:
+		r.setObstacle(branch, "its scope is missing too, and another branch was the trunk", true)
 	case api.CodeNoLock, api.CodeHeld, api.CodeQueued, api.CodeBehind, api.CodeDiscardsEdit, api.CodeUnchosenEdit,
 		api.CodeKeyClash, api.CodeNotLFSPointer, api.CodeAmbiguousScope, api.CodeConflict, api.CodeInvalid, api.CodeForbidden,
 		api.CodeStatusPending, api.CodeStatusFailed:
@@ -267,6 +282,7 @@ func (r *resender) repeatPush(ctx context.Context, update localstate.RefUpdate, 
 		r.serverTips[branch] = update.NewTip
 		delete(r.obstacles, branch)
 		delete(r.isWaiting, branch)
+		delete(r.purgedUpdates, branch)
 		r.result.Repeated = append(r.result.Repeated, RepeatedPush{Branch: branch, Revision: update.NewTip.String()})
 	}
 	return nil
@@ -288,8 +304,8 @@ func (s *sender) listAbsentContents(ctx context.Context, commit oid.ID) ([]strin
 	return sliceutil.ListDistinct(snapshot.ListFilePaths(absent)), err
 }
 
-// pushUnderLocks takes the free locks that update needs, pushes it with a lease on oldTip, and releases those locks only.
-func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID) (err error) {
+// pushUnderLocks takes the free locks of changedPaths, pushes update with a lease on oldTip, and releases those locks only.
+func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpdate, oldTip oid.ID, changedPaths []string) (err error) {
 	request := gittransfer.PushRequest{Commit: update.NewTip, Ref: update.Ref, ReplacedTip: oldTip, Options: update.Options}
 	base, branch := oldTip, api.Branch{}
 	if oldTip.IsZero() {
@@ -302,10 +318,6 @@ func (r *resender) pushUnderLocks(ctx context.Context, update localstate.RefUpda
 		branch, _, err = r.server.GetBranch(ctx, update.GetBranch())
 	}
 	if err == nil && branch.Scope != "" {
-		var changedPaths []string
-		if changedPaths, err = history.ListPathsChangedByUnpushed(ctx, r.repo, update.NewTip); err != nil {
-			return err
-		}
 		var carryCommit oid.ID
 		if carryCommit, err = r.repeatCarry(ctx, branch.Scope, update.NewTip); err != nil {
 			return err
@@ -352,7 +364,7 @@ func (r *resender) repeatCarry(ctx context.Context, scope string, tip oid.ID) (o
 }
 
 // restoreBranch registers a branch that the server has lost in the scope that the clone
-// remembers. If that scope is lost too, it returns the push option that creates it.
+// remembers. If that scope is lost too, it returns the push option that creates it, unless the record shows that another branch was its trunk.
 func restoreBranch(
 	ctx context.Context, server *connection.Connection, store *localstate.Store,
 	name string,
@@ -371,8 +383,12 @@ func restoreBranch(
 		return api.Branch{}, nil, err
 	}
 	request := api.RegisterBranchRequest{Name: name, BaseRevision: base.String()}
-	if scopeName := cmp.Or(record.FindLastUpdate(api.BranchRefPrefix+name).Scope, ledger.Scopes[name]); scopeName != "" {
+	last := record.FindLastUpdate(api.BranchRefPrefix + name)
+	if scopeName := cmp.Or(last.Scope, ledger.Scopes[name]); scopeName != "" {
 		index := slices.IndexFunc(list.Scopes, func(scope api.Scope) bool { return scope.Name == scopeName })
+		if index < 0 && last.Scope != "" && !last.CreatesScope && scopeName != name {
+			return api.Branch{}, nil, api.Refusef(codeLostScope, "Scope %s is missing.", scopeName)
+		}
 		if index < 0 {
 			return api.Branch{Name: name}, []string{api.PushOptionScope + "=" + scopeName}, nil
 		}

@@ -85,11 +85,16 @@ func (s *sender) listNeverPushedPaths(ctx context.Context, missing []lostwork.Mi
 		return nil, err
 	}
 	lostTips := sliceutil.MapSlice(missing, func(work lostwork.MissingWork) oid.ID { return work.Commit })
-	commits, err := s.repo.Ancestry.ListCommits(tips, slices.Concat(pushedTips, lostTips))
+	paths, err := s.listCommitPaths(tips, slices.Concat(pushedTips, lostTips))
+	return append(paths, strings.Split(uncommitted, "\x00")...), err
+}
+
+// listCommitPaths returns the files that the commits change which tips reach and excludedTips do not.
+func (s *sender) listCommitPaths(tips, excludedTips []oid.ID) (paths []string, _ error) {
+	commits, err := s.repo.Ancestry.ListCommits(tips, excludedTips)
 	if err != nil {
 		return nil, err
 	}
-	paths := strings.Split(uncommitted, "\x00")
 	for _, commit := range commits {
 		differences, err := s.repo.DiffWithFirstParent(commit)
 		if err != nil {
@@ -97,7 +102,7 @@ func (s *sender) listNeverPushedPaths(ctx context.Context, missing []lostwork.Mi
 		}
 		paths = append(paths, trees.ListPaths(differences)...)
 	}
-	return paths, nil
+	return sliceutil.ListDistinct(paths), nil
 }
 
 func getGroupKey(path string) filekey.Key { return filekey.FromPath(filekey.GetGroupPath(path)) }

@@ -65,6 +65,9 @@ func (r *resender) reportWait(ctx context.Context, work lostwork.MissingWork, fo
 		lines = append(lines, fmt.Sprintf("Commits of %s that are still missing from %s: %d",
 			lostwork.FormatAuthors(foreign), explain.FormatName(work.Branch), len(foreign)))
 	}
+	if _, isPurged := r.purgedUpdates[work.Branch]; isPurged {
+		lines = append(lines, advice.NewRemedy("In a clone that has the replacement of that version, send the pushes together", advice.Run("git causal resend --all")))
+	}
 	r.addRemaining(append(lines,
 		advice.NewRemedy("Repeat the command after the others have resent", advice.Run("git causal resend")),
 		advice.NewRemedy("Or stop waiting, and make your commits unpushed work", advice.Run("git causal resend --no-wait")))...)
