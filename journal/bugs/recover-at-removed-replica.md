@@ -8,4 +8,4 @@
 
 **Fix.** A peer answers 410 to a name that its cluster has removed, and `recover` refuses on that, unless its own log has added it again. The first version lacked that exception, and a model tester was refused at both survivors. 403 stays for a peer that has no table, or whose log ends before the caller joined.
 
-**Tests.** `TestRecoverRefusesARemovedReplica`.
+**Tests.** `TestRecoverRefusesARemovedReplica`, `TestAPeerThatKnowsOfARemovalRefusesARecoveryUnlessTheReplicaWasAddedAgain`.
