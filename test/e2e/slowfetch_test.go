@@ -22,7 +22,7 @@ func TestClientsThatStopReadingHoldNoSlotOfGit(t *testing.T) {
 	tip := w.alice.CommitFile("large.txt", fmt.Sprintf("%x", generateBytes(1, 12<<20)))
 	w.alice.RunGit("push")
 
-	var responses []*http.Response
+	var lastBody io.Reader
 	for index := range max(4, budget.CountCores()) + 1 {
 		user := []string{"alice", "bob", "carol", "admin"}[index%4]
 		body := fmt.Sprintf("0032want %s\n00000009done\n", tip)
@@ -33,9 +33,9 @@ func TestClientsThatStopReadingHoldNoSlotOfGit(t *testing.T) {
 		response, err := (&http.Client{Transport: &http.Transport{ResponseHeaderTimeout: 50 * time.Second}}).Do(request)
 		require.NoError(t, err, "the reply begins while the earlier ones are unread")
 		defer response.Body.Close()
-		responses = append(responses, response)
+		lastBody = response.Body
 	}
-	pack, err := io.ReadAll(responses[len(responses)-1].Body)
+	pack, err := io.ReadAll(lastBody)
 	require.NoError(t, err)
 	require.Greater(t, len(pack), 12<<20)
 }

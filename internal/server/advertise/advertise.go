@@ -26,6 +26,11 @@ type Advertisement struct {
 	gitproto.Listing
 }
 
+// isListedRef reports whether the reply of AdvertiseRefs depends on refName.
+func isListedRef(refName string, isSelected func(refName string) bool) bool {
+	return (isSelected == nil || isSelected(refName) || refName == refname.DefaultBranch && isSelected("HEAD")) && !refname.IsPrivate(refName)
+}
+
 // AdvertiseRefs returns the refs for a fetch or for a push. A fetch that has every committed
 // tip counts as contact for the test of stale working copies. isSelected, unless it is nil, accepts the
 // refs that the reply will have; any other may be out of date.
@@ -43,9 +48,7 @@ func (s *Service) AdvertiseRefs(
 	entries := s.Provisional.ListServableEntries(request.Repository)
 	provisional, isReplayBlocked := provisional.CollectTips(entries), s.Provisional.IsReplayBlocked(entries)
 	advertisement := &Advertisement{IsStale: len(provisional) > 0}
-	isListed := func(refName string) bool {
-		return (isSelected == nil || isSelected(refName) || refName == refname.DefaultBranch && isSelected("HEAD")) && !refname.IsPrivate(refName)
-	}
+	isListed := func(refName string) bool { return isListedRef(refName, isSelected) }
 	listRefs := func() (*gitsync.RefList, error) {
 		return s.Objects.Git.ListSelectedRefs(ctx, request.Repository, isListed)
 	}

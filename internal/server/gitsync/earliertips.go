@@ -25,39 +25,50 @@ func (s *RefServer) readTipHistories(repository *gitRepository, absent []reflist
 		return nil, nil
 	}
 	histories, remainingCount := tipHistories{}, maxScannedPushCount
-	keys := state.RepositoryKeys(repository.name)
 	err := s.state.Read(func(view *state.View) error {
 		for _, ref := range absent {
 			if !strings.HasPrefix(ref.Name, state.BranchPrefix) || api.IsPrivateBranch(state.GetBranchName(ref.Name)) {
 				continue
 			}
-			history, older := []oid.ID{ref.ID}, known[ref.Name]
-			isKnown := func() bool { return len(older) > 0 && older[0] == history[len(history)-1] }
-			if !isKnown() {
-				for record := range keys.PushLog().ScanBackward(view, keys.Ref(ref.Name).GetVersion(view)) {
-					if remainingCount--; remainingCount < 0 {
-						return nil
-					}
-					if record.Ref != ref.Name || record.After != history[len(history)-1] {
-						continue
-					}
-					if record.Before.IsZero() {
-						break
-					}
-					history = append(history, record.Before)
-					if isKnown() || repository.HasObject(record.Before) {
-						break
-					}
-				}
-			}
-			if isKnown() {
-				history = append(history, older[1:]...)
+			history := repository.scanTipHistory(view, ref, known[ref.Name], &remainingCount)
+			if history == nil {
+				break
 			}
 			histories[ref.Name] = history
 		}
 		return nil
 	})
 	return histories, err
+}
+
+// scanTipHistory returns the history of ref, which continues with older if it reaches that. It subtracts each record
+// that it reads from remainingCount, and returns nil if there are too many.
+func (r *gitRepository) scanTipHistory(view *state.View, ref reflist.Ref, older []oid.ID, remainingCount *int) []oid.ID {
+	keys, history := state.RepositoryKeys(r.name), []oid.ID{ref.ID}
+	isKnown := func() bool { return len(older) > 0 && older[0] == history[len(history)-1] }
+	if isKnown() {
+		return older
+	}
+	for record := range keys.PushLog().ScanBackward(view, keys.Ref(ref.Name).GetVersion(view)) {
+		*remainingCount--
+		if *remainingCount < 0 {
+			return nil
+		}
+		if record.Ref != ref.Name || record.After != history[len(history)-1] {
+			continue
+		}
+		if record.Before.IsZero() {
+			break
+		}
+		history = append(history, record.Before)
+		if isKnown() {
+			return append(history, older[1:]...)
+		}
+		if r.HasObject(record.Before) {
+			break
+		}
+	}
+	return history
 }
 
 // findEarlierTips returns, for the name of each of absent, its newest tip that the store or the outbox has, or oid.Zero.

@@ -27,8 +27,8 @@ type checkCase struct {
 }
 
 // storeCommit gives the server a child of f.base that no branch has.
-func (f fixture) storeCommit(path string) oid.ID {
-	commit := f.BuildCommit(f.base, repotest.ContentsByPath{path: "stored\n"})
+func (f fixture) storeCommit() oid.ID {
+	commit := f.BuildCommit(f.base, repotest.ContentsByPath{"carol.txt": "stored\n"})
 	require.NoError(f.t, f.pushRef("carol", "refs/tags/"+commit.String(), oid.Zero, commit))
 	return commit
 }
@@ -60,11 +60,11 @@ var checkCases = []checkCase{
 		}
 	}},
 	{"diverged commit", "would publish commit", func(f fixture) (oid.ID, func()) {
-		diverged := f.storeCommit("carol.txt")
+		diverged := f.storeCommit()
 		return diverged, func() { f.markDiverged(diverged) }
 	}},
 	{"copy of a diverged commit", "would publish commit", func(f fixture) (oid.ID, func()) {
-		diverged := f.storeCommit("carol.txt")
+		diverged := f.storeCommit()
 		parent := f.BuildCommit(f.base, repotest.ContentsByPath{"bob.txt": "bob\n"})
 		return f.BuildCommit(parent, repotest.ContentsByPath{"carol.txt": "stored\n"}), func() { f.markDiverged(diverged) }
 	}},
@@ -75,7 +75,7 @@ var checkCases = []checkCase{
 		return merge, func() { f.markDiverged(merge) }
 	}},
 	{"unauthorized commit", "without valid access", func(f fixture) (oid.ID, func()) {
-		commit := f.storeCommit("carol.txt")
+		commit := f.storeCommit()
 		return commit, func() {
 			f.updateAs("carol", func(objects *evaluation.History) error {
 				diverged := api.DivergedRef{Ref: "refs/tags/" + commit.String(), Author: "carol", Branch: "main"}
@@ -247,7 +247,7 @@ func TestDivergedCommitInAnotherUsersReplayNeedsAChoiceByName(t *testing.T) {
 func TestAnyoneCanCherryPickADivergedCommitThatItsPusherHasLanded(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.markDiverged(f.storeCommit("carol.txt"))
+	f.markDiverged(f.storeCommit())
 	files := repotest.ContentsByPath{"carol.txt": "stored\n"}
 	mainTip := f.PushFiles("main", f.base, repotest.ContentsByPath{"main.txt": "main\n"})
 	topicTip := f.PushFiles("topic", f.base, repotest.ContentsByPath{"topic.txt": "topic\n"})
