@@ -347,3 +347,19 @@ func TestKnownIssueEditThatWasUnstagedAfterAPruneIsRefusedWithOwnHooks(t *testin
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.Contains(t, output, "--overwrite-unseen")
 }
+
+// A fix reports the change as not safe to push.
+func TestKnownIssueStatusCallsAnUncommittedGUIDChangeSafe(t *testing.T) {
+	_, alice, _ := joinWithSettings(t)
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harborMeta, strings.Replace(alice.ReadFile(harborMeta), harborGUID, "3a2b3c4d5e6f708192a3b4c5d6e7f803", 1))
+
+	var status struct{ Files []fileReport }
+	alice.readJSON(&status, "status")
+
+	require.NotEmpty(t, status.Files)
+	for _, file := range status.Files {
+		testcluster.FailIfFixed(t, !file.IsSafeToPush, file)
+	}
+	alice.RunExpectingFailure("--overwrite-guids", "git", "causal", "submit", "-m", "Import the harbor")
+}
