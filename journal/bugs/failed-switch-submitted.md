@@ -17,6 +17,9 @@ The tester also measured ten times the CPU for `status` with 12,000 refs and a l
 **A gap.** The same tester showed that a pull after the failed switch hid the prefix, and that a fetch moved the only ref of the target. The files that differ from `ORIG_HEAD` are now skipped,
 a replaced asset counts wherever it is in the order, and the last 16 commits of a ref are targets too, unless `HEAD` descends from them. After several pulls, text alone can still go unnoticed.
 
+**Another regression.** `ORIG_HEAD` can be from another branch, and then every unwritten file was skipped. The next tester found that. It now counts only as an ancestor of `HEAD`.
+Each of three rounds of testing broke this guard, which infers what Git does not record.
+
 **Rejected.** A record from the LFS filter or a hook: no hook runs before a checkout, and a switch can stop before its first LFS file.
 Asking about any version that another commit has: undoing an edit by hand gives that, which is why the earlier guard was removed.
 
@@ -26,4 +29,4 @@ At most 32 files are looked up in each ref, and 64 refs are compared with `HEAD`
 **Left.** A switch that stopped after its last file equals a deliberate `git checkout REVISION -- .`, and a target that no ref names is not searched:
 `TestKnownIssueSubmitPublishesAStockSwitchThatStoppedAfterItsLastFile`.
 
-**Tests.** `TestSubmitAsksAboutTheFilesOfAFailedStockSwitch`, `TestUndoOfAnEditThatAnOlderBranchLacksNeedsNoConfirmation`.
+**Tests.** `TestSubmitAsksAboutAFailedSwitchToTheBranchOfTheLastStash`, `TestSubmitAsksAboutTheFilesOfAFailedStockSwitch`, `TestUndoOfAnEditThatAnOlderBranchLacksNeedsNoConfirmation`.

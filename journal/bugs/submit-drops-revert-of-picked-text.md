@@ -10,11 +10,12 @@
 It prints both choices; the first cherry-picks a commit with just the revert.
 
 **Failed.** The first fix also refused whenever the revert conflicted, so a colleague's unrelated line at the same position stopped a clean merge. A model tester found that,
-and a dropped revert in a renamed file. After a conflict the result must now have most of the lines that the change added, or lack those that it removed. Renames are followed.
+and a dropped revert in a renamed file. The second required most of the added lines after a conflict, and the next tester lost a revert once a colleague had edited one of two lines.
+Now one added line with a letter or a digit suffices, or lacking most of the removed ones. Renames are followed.
 
 **Rejected.** Applying the revert unasked: the colleague may have made the same change independently. Comparing whole files with the merge base: that misses the revert of one line, and refuses an edit of other lines.
 
 **Cost.** Up to two runs of `git merge-file` for each commit that changes a file which both sides have changed, and only if the client merges.
 
-**Tests.** `TestSubmitDropsNoRevertOfAChangeThatAnotherUserHasPicked`, `TestSubmitMergesARevertBesideAnEditOfOtherLines`.
+**Tests.** `TestSubmitDropsNoRevertOfAPickedChangeThatAColleagueHasPartlyEdited`, `TestSubmitDropsNoRevertOfAChangeThatAnotherUserHasPicked`, `TestSubmitMergesARevertBesideAnEditOfOtherLines`.
 The oracle of `TestRandomSubmitsLeaveTheContentThatUsersSent` required the dropped revert, as Git's result. It now forbids it, and allows this refusal.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	"causal.example/causal/internal/advice"
 	"causal.example/causal/internal/chain/explain"
@@ -105,9 +106,12 @@ func hasUndoneChange(ctx context.Context, repo *gitrepo.Repository, result, subm
 	if err := cmp.Or(resultError, submittedError, redoneError); err != nil {
 		return false, err
 	}
-	addedLines := listExtraLines(redoneCounts, submittedCounts)
+	// Unrelated edits share lines such as a closing brace.
+	addedLines := slices.DeleteFunc(listExtraLines(redoneCounts, submittedCounts), func(line string) bool {
+		return !strings.ContainsFunc(line, func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) })
+	})
 	if len(addedLines) > 0 {
-		return hasMostLines(listExtraLines(resultCounts, submittedCounts), addedLines), nil
+		return slices.ContainsFunc(addedLines, func(line string) bool { return resultCounts[line] > submittedCounts[line] }), nil
 	}
 	return hasMostLines(listExtraLines(submittedCounts, resultCounts), listExtraLines(submittedCounts, redoneCounts)), nil
 }

@@ -95,10 +95,14 @@ func findInterruptedSwitch(ctx context.Context, repo *gitrepo.Repository, change
 	return isWritten, nil
 }
 
-// findPulledPaths returns the differences from ORIG_HEAD to HEAD.
+// findPulledPaths returns the differences from ORIG_HEAD to HEAD, if that is its ancestor. ORIG_HEAD outlives a switch from its branch.
 func (s switchSearch) findPulledPaths() (map[string]bool, error) {
-	root := s.findLocalRoot(s.repo.ReadPseudoRef("ORIG_HEAD"))
+	previousHead := s.repo.ReadPseudoRef("ORIG_HEAD")
+	root := s.findLocalRoot(previousHead)
 	if root.IsZero() {
+		return nil, nil
+	}
+	if isPulled, _ := s.repo.Ancestry.IsAncestor(previousHead, s.repo.Head); !isPulled { // An ancestry that cannot be read shows no pull.
 		return nil, nil
 	}
 	paths, err := s.repo.Trees.ListDifferentPaths(root, s.repo.Head)
