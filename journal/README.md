@@ -28,6 +28,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [The rules did not shrink the client](size-after-the-rules.md)
 - [The last known wrong answers before the speed work](last-known-wrong-answers.md)
 - [Linearizable refusals against local ones](refusals.md)
+- [One check that an asset keeps its GUID](asset-identity.md)
 
 ## Consensus and state
 
@@ -50,6 +51,7 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [One cut link](one-cut-link.md)
 - [Peer identity and the first admin](peer-identity.md)
 - [Splitting the server's use cases](server-packages.md)
+- [File records join the read set by default](read-set-by-default.md)
 
 ## The grant, the feed and the links
 
@@ -86,6 +88,9 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [What a stale replica serves, and what a clone takes from it](stale-tips.md)
 - [What a request may wait for, around a partition](waits-when-cut-off.md)
 - [Tokens after a restore](tokens-after-a-restore.md)
+- [One list of checks for every push](one-list-of-push-checks.md)
+- [A replica's served tips only advance](monotonic-served-tips.md)
+- [A backup directory belongs to one cluster](backup-directory-owner.md)
 
 ## Git objects and assets
 
@@ -129,6 +134,8 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [Resend repeats exactly, or publishes nothing](exact-resend.md)
 - [A rescue on a rewritten branch, and forced pushes](rescue-of-rewritten-branches.md)
 - [The client on a model of Windows](windows-file-system.md)
+- [A commit has exactly what was planned](planned-commits.md)
+- [One check before a file is replaced](one-check-before-a-replacement.md)
 
 ## Artists' tools and access
 
@@ -179,3 +186,5 @@ day, so [the manual](../README.md#documentation) has today's behaviour. [bugs/](
 - [A third independent check: the release, with real clones, sign-in and a restore](independent-fault-check-3.md)
 - [A second independent check: degraded replicas, webhooks, access and LFS](independent-fault-check-2.md)
 - [An independent check of degraded replicas, quotas and merged submits](independent-fault-check.md)
+- [Reconnecting clones and catching up, at full size](independent-check-of-the-limits.md)
+- [Independent checks of the fixes of 0.6.0](independent-check-of-the-invariants.md)

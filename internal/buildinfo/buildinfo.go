@@ -8,7 +8,7 @@ import (
 )
 
 // release is the number of the newest release in CHANGELOG.md.
-const release = "0.5.0"
+const release = "0.6.0"
 
 // GetVersion returns release, followed by the commit if the build recorded one. The alert for version mismatches
 // compares this value, so it must differ between two builds of one release.
