@@ -40,3 +40,12 @@ A whole run of 460a1ea7 in a clean clone, with an empty build cache and other te
 That commit then failed CI on [one race in the simulation](flaky-tests.md).
 
 At 442d05ca, on an idle machine with a filled build cache, a whole run passed in 1,412 s: 948 s until the end of the parallel phase, and 464 s for the exclusive jobs.
+
+## On 8 cores
+
+`test/faults` with the race detector started eight clusters, and the kernel killed it at 31 GiB. It now starts one per 12 GiB and four cores. The whole run had taken 3,324 s from an empty cache, with the cores idle for a third of it:
+a job reserved cores by its directory, and one that did not fit held up the rest. Now a package reserves three cores if its tests start clusters and otherwise one, and the first job that fits starts. The list of jobs is unchanged.
+The jobs' CPU time alone was about 35 minutes on 8 cores before this release's tests were added.
+
+**Compiles, not tests, saturated the machine** when nine checkouts shared it. Without `-trimpath` each compiles all packages for itself, with and without the tag `simulateddisk`, and again after each rebase.
+The load passed 100, the build cache grew by 1 GB a minute, and a run beside them needed 14 minutes to compile, so it was stopped. Set `GOFLAGS` for all checkouts before they start.
