@@ -20,6 +20,7 @@ git lfs install --skip-repo
 
 causald dev --data-dir "$scratch/cluster" --base-port 0 >/dev/null &
 dev_pid=$!
+# shellcheck disable=SC2016 # The inner shell expands $1.
 timeout 60 sh -c 'until [ -f "$1" ]; do sleep 0.1; done' sh "$manifest"
 jq .users "$manifest" >"$fixture/tokens.json"
 

@@ -15,7 +15,7 @@ func TestSubmitAsksAboutAFailedSwitchToTheBranchOfTheLastStash(t *testing.T) {
 	alice.WriteFile(notes, "stashed\n")
 	alice.RunGit("stash")
 	alice.RunGit("switch", "main")
-	alice.failSwitch("wip")
+	alice.failSwitchToWIP()
 
 	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
 

@@ -95,11 +95,11 @@ func TestSubmitAsksAboutWhatAKilledWriteHasStagedOutsideTheCone(t *testing.T) {
 	bob.expectOnlyChangeOnMain(oldTip, readme)
 }
 
-// failSwitch runs a stock switch to branch, which fails at the first file with the extension .slow.
-func (a artist) failSwitch(branch string) {
+// failSwitchToWIP runs a stock switch to the branch wip, which fails at the first file with the extension .slow.
+func (a artist) failSwitchToWIP() {
 	a.t.Helper()
 	a.WriteFile(".git/info/attributes", "*.slow filter=slow\n")
-	a.RunExpectingFailure("slow", "git", "-c", "filter.slow.smudge=false", "-c", "filter.slow.required=true", "switch", branch)
+	a.RunExpectingFailure("slow", "git", "-c", "filter.slow.smudge=false", "-c", "filter.slow.required=true", "switch", "wip")
 }
 
 func TestSubmitAsksAboutTheFilesOfAFailedStockSwitch(t *testing.T) {
@@ -113,7 +113,7 @@ func TestSubmitAsksAboutTheFilesOfAFailedStockSwitch(t *testing.T) {
 		alice.CommitFile("landed.txt", "landed\n")
 		oldTip := alice.edit(harbor, "harbor v1")
 		alice.runCausal("lock", harbor, docks)
-		alice.failSwitch("wip")
+		alice.failSwitchToWIP()
 		alice.expectFile(harbor, "harbor v0")
 		alice.Run("sh", "-c", repair)
 		alice.WriteFile(docks, "docks v1")
@@ -133,7 +133,7 @@ func TestSubmitAsksAboutAFailedSwitchAfterAPullThatAlsoMovesItsTarget(t *testing
 	bob.submitFiles(map[string]string{notes: "unfinished\n", "z.slow": "large\n"})
 	alice := s.joinWithClone("alice", "a")
 	alice.RunGit("fetch", "origin", "wip:refs/remotes/origin/wip")
-	alice.failSwitch("wip")
+	alice.failSwitchToWIP()
 	bob.submitFiles(map[string]string{notes: "later\n"})
 	bob.RunGit("switch", "main")
 	bob.submitFiles(map[string]string{readme: "pulled\n"})
@@ -340,7 +340,7 @@ func TestSubmitAsksAboutOneTextFileBeforeTheFileAtWhichASwitchFailed(t *testing.
 	alice.CommitFile(notes, "private\n")
 	alice.CommitFile("z.slow", "large\n")
 	alice.RunGit("switch", "main")
-	alice.failSwitch("wip")
+	alice.failSwitchToWIP()
 
 	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
 
