@@ -21,6 +21,11 @@ A forwarded submit waits for its replica's apply and ingestion. If the commit do
 A pack above 256 KiB is indexed at the receiving replica before the reply, which spares its link the transfer back. None of this was timed.
 A Git request that a peer answers takes one more barrier. A full replica that is cut off refuses fetches instead of serving old tips.
 
+## Recovery
+
+`recover --discard-absent` rewinds to the served tip, so it now keeps every stored push on its branch. Three tests had expected the mirror's older tip, with advice for landing the commits after it; they now require
+those commits on the branch. A fourth had expected no `main` after a restore without its tip. The advice for "is on no branch" is now needed only without a push log, and no test runs its commands.
+
 ## What remains
 
 The commit index reaches the disk up to 200 ms after a command is applied. A replica that is killed within that time, and restarts without a majority, starts from the state before

@@ -142,7 +142,8 @@ func TestPartialCloneUploadsALostTipOnTopOfTheIntactHistory(t *testing.T) {
 	}
 	restoreCluster(t, cluster, directory, "--keep-tokens", "--skip-lost")
 	intactRef := "refs/restored/intact/" + w.revision
-	require.Equal(t, w.revision+"\t"+intactRef, strings.TrimSpace(partial.RunGit("ls-remote", "--refs", "origin")))
+	// Until its tip is back, main is served at its newest stored tip.
+	require.Equal(t, w.revision+"\trefs/heads/main\n"+w.revision+"\t"+intactRef, strings.TrimSpace(partial.RunGit("ls-remote", "--refs", "origin")))
 
 	partial.RunGit("push", "origin", lostTip+":refs/restored/"+lostTip)
 	runVerify(t, cluster)

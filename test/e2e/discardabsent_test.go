@@ -141,17 +141,12 @@ func TestDiscardKeepsTheStoredCommitsAfterTheLastServedTip(t *testing.T) {
 	output := runRecover(t, cluster, "a", "--discard-absent")
 	cluster.Restart("a")
 
-	listCommand := "git fetch origin && git fetch origin " + featureTip + " && git log --graph " + featureTip + " --not --remotes"
-	const mergeCommand, createCommand = "git pull && git merge COMMIT && git push --no-verify", "git push --no-verify origin COMMIT:refs/heads/BRANCH"
-	for _, expected := range []string{"refs/heads/feature is deleted", listCommand, mergeCommand, createCommand} {
-		require.Contains(t, output, expected)
-	}
+	// The push log has the newest stored tips, whatever the age of the mirror.
+	testcluster.RequireContainsAll(t, output, "refs/heads/main is back at "+w.revision, "refs/heads/feature is back at "+featureTip,
+		"It may also have had commits up to "+featureTip)
+	require.NotContains(t, output, "Kept:")
 	admin.Run("causald", "gc")
 	bob := w.Clone("bob", "a")
-	bob.RunExpectingFailure(w.revision[:7], "git", "lfs", "lock", mapPath)
-	require.Contains(t, bob.Run("sh", "-c", listCommand), "commit "+w.revision)
-	bob.Run("sh", "-c", strings.ReplaceAll(mergeCommand, "COMMIT", w.revision))
-	bob.Run("sh", "-c", strings.NewReplacer("COMMIT", featureTip, "BRANCH", "feature").Replace(createCommand))
 	require.Equal(t, w.revision, bob.GetRevision("origin/main"))
 	require.Equal(t, featureTip, bob.GetRevision("origin/feature"))
 	w.requireReadable("a")
@@ -246,7 +241,7 @@ func findFetchAdvice(output string) string {
 	return "git fetch" + advice
 }
 
-func TestDiscardReportsABranchThatWasFastForwardedAndDeletedBeforeTheLostPush(t *testing.T) {
+func TestDiscardKeepsTheFastForwardOfABranchThatWasDeletedBeforeTheLostPush(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	w := startWorkload(t, cluster, "a")
@@ -264,8 +259,8 @@ func TestDiscardReportsABranchThatWasFastForwardedAndDeletedBeforeTheLostPush(t 
 	output := runRecover(t, cluster, "a", "--discard-absent")
 	cluster.Restart("a")
 
-	require.Contains(t, output, "Kept: commit "+featureTip)
-	w.Clone("bob", "a", "--filter=blob:none").Run("sh", "-c", findFetchAdvice(output))
+	require.Contains(t, output, "refs/heads/main is back at "+featureTip)
+	require.NotContains(t, output, "Kept:")
 	require.Equal(t, "stored draft", w.Clone("carol", "a").ReadFile(mapPath))
 }
 
@@ -345,7 +340,7 @@ func TestResendListsADeletionThatADiscardUndid(t *testing.T) {
 	require.Equal(t, "Large.txt", w.Clone("bob", "a").RunGit("diff", "--name-only", "main", "origin/feature"))
 }
 
-func TestDiscardNamesRewoundCommitsThatAnotherBranchHasOrHad(t *testing.T) {
+func TestDiscardRewindsNoStoredCommitThatAnotherBranchHasOrHad(t *testing.T) {
 	t.Parallel()
 	testcluster.BuildProgram(t, "git-causal")
 	for _, name := range []string{"existing branch", "forced push"} {
@@ -364,11 +359,10 @@ func TestDiscardNamesRewoundCommitsThatAnotherBranchHasOrHad(t *testing.T) {
 			output := runRecover(t, cluster, "a", "--discard-absent")
 			cluster.Restart("a")
 
-			require.Contains(t, output, "refs/heads/main is back at "+w.revision)
-			require.Contains(t, output, storedTip)
-			require.NoFileExists(t, w.Clone("bob", "a").GetPath("Stored.txt"))
-			w.alice.RunGit("causal", "resend")
+			require.Contains(t, output, "refs/heads/main is back at "+storedTip)
 			require.Equal(t, "stored\n", w.Clone("bob", "a").ReadFile("Stored.txt"))
+			w.alice.RunGit("causal", "resend")
+			require.Equal(t, w.alice.GetRevision("HEAD"), w.Clone("bob", "a").GetRevision("HEAD"))
 		})
 	}
 }
