@@ -25,6 +25,7 @@ A Git request that a peer answers takes one more barrier. A full replica that is
 
 `recover --discard-absent` rewinds to the served tip, so it now keeps every stored push on its branch. Three tests had expected the mirror's older tip, with advice for landing the commits after it; they now require
 those commits on the branch. A fourth had expected no `main` after a restore without its tip. The advice for "is on no branch" is now needed only without a push log, and no test runs its commands.
+A model reviewer of those changes found them exact, and two more paths untested: that advice in a partial clone, and a true result of `descendsFromRewoundBranch`. `recover` does not name a lost forced push that it undoes.
 
 ## What remains
 
